@@ -4,14 +4,15 @@ INSTALLED := .venv/.installed
 
 MAINTAINED_ETCD := build/etcd/etcd
 USE_MAINTAINED_ETCD := PATH="$(abspath $(dir $(MAINTAINED_ETCD))):$$PATH"
+MODEL_TESTS := tests/faults/test_model_schedules.py
 PROMTOOL := build/prometheus/usr/bin/promtool
 
-# $(call run_pytest,BIN,N) starts one worker for every N cores, and at least two, each in its own network.
-run_pytest = $(1)/pytest --dist worksteal \
-	--tx "$$(($$(nproc) < 2 * $(2) ? 2 : $$(nproc) / $(2)))*popen//python=tests/in-private-network.sh $(1)/python"
+# $(call run_pytest,BIN,PERCENT) starts one worker for every PERCENT of a core, and at least one, each in its own network.
+run_pytest = $(1)/pytest --dist worksteal --junit-xml build/test-reports/$@.xml \
+	--tx "$$((100 * $$(nproc) < $(2) ? 1 : 100 * $$(nproc) / $(2)))*popen//python=tests/in-private-network.sh $(1)/python"
 
 .PHONY: demo test unit-test fault-test recovery-test campaign-test maintained-etcd-test lower-bounds-test
-.PHONY: alert-test default-etcd lint lock
+.PHONY: model-test alert-test default-etcd minio lint lock
 
 demo: $(INSTALLED)
 	$(BIN)/fleetgrad demo
@@ -22,30 +23,34 @@ test unit-test: export MALLOC_TRIM_THRESHOLD_ = 67108864
 # Seeded training depends on the rounding of the BLAS kernels, so every CPU uses those for AVX2.
 test unit-test: export OPENBLAS_CORETYPE ?= Haswell
 
-test: $(INSTALLED)
+test: minio
 	$(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 8 --dist loadfile
 
-unit-test: $(INSTALLED)
-	$(BIN)/pytest --numprocesses $$(nproc) --maxprocesses 6 --dist worksteal -m 'not (fault or cluster)'
+unit-test: minio
+	$(BIN)/pytest --numprocesses $$(nproc) --dist worksteal --junit-xml build/test-reports/$@.xml -m 'not (fault or cluster)'
 
-fault-test: recovery-test campaign-test
+fault-test: recovery-test model-test campaign-test
 
-recovery-test: default-etcd
-	$(call run_pytest,$(BIN),5) -m '(fault or cluster) and not campaign'
+recovery-test: default-etcd minio
+	$(call run_pytest,$(BIN),125) -m '(fault or cluster) and not campaign' --ignore $(MODEL_TESTS)
 
-campaign-test: $(INSTALLED) $(MAINTAINED_ETCD)
-	$(USE_MAINTAINED_ETCD) $(BIN)/pytest --numprocesses $$(($$(nproc) / 6)) --dist worksteal -m campaign
+# These run in virtual time, so each worker needs only one core.
+model-test: $(INSTALLED)
+	$(BIN)/pytest --numprocesses $$(nproc) --dist worksteal --junit-xml build/test-reports/$@.xml -m fault $(MODEL_TESTS)
 
-maintained-etcd-test: $(INSTALLED) $(MAINTAINED_ETCD)
-	$(USE_MAINTAINED_ETCD) $(call run_pytest,$(BIN),6) -m cluster
+campaign-test: minio $(MAINTAINED_ETCD)
+	$(USE_MAINTAINED_ETCD) $(call run_pytest,$(BIN),400) -m campaign
+
+maintained-etcd-test: minio $(MAINTAINED_ETCD)
+	$(USE_MAINTAINED_ETCD) $(call run_pytest,$(BIN),125) -m cluster
 
 # The tests that exercise libraries, on the oldest version that pyproject.toml allows of each direct dependency.
-lower-bounds-test: default-etcd
+lower-bounds-test: default-etcd minio
 	$(BIN)/uv venv --quiet --clear --python $(BIN)/python build/lower-bounds
 	$(BIN)/uv pip install --quiet --compile-bytecode --python build/lower-bounds --resolution lowest-direct \
 		--editable '.[onnx]' $$(grep -E '^(hypothesis|onnxruntime|pytest)' requirements.lock)
-	$(call run_pytest,build/lower-bounds/bin,8) tests/cli tests/config tests/envs tests/protocol tests/reports \
-		tests/server/test_commands.py tests/server/test_transports.py
+	$(call run_pytest,build/lower-bounds/bin,100) tests/cli tests/config tests/envs tests/protocol tests/reports \
+		tests/repository tests/server/test_commands.py tests/server/test_transports.py
 
 alert-test: $(PROMTOOL)
 	$(PROMTOOL) test rules deploy/alerts/tests.yml
@@ -63,6 +68,9 @@ lock: $(INSTALLED)
 default-etcd: $(INSTALLED)
 	$(BIN)/python -c 'import asyncio, fleetgrad.storage.etcd_binary as m; asyncio.run(m.find_etcd_binary())'
 
+minio: $(INSTALLED)
+	$(BIN)/python -m tests.repository.minio
+
 $(MAINTAINED_ETCD):
 	deploy/install-etcd.sh $(dir $@)
 
@@ -72,9 +80,10 @@ $(PROMTOOL):
 	cd build/prometheus && apt-get download --quiet=2 '?exact-name(prometheus)|?exact-name(promtool)' && \
 		for package in *.deb; do dpkg --extract $$package .; done
 
-$(INSTALLED): pyproject.toml requirements.lock
+$(INSTALLED): pyproject.toml requirements.lock hatch_build.py $(wildcard src/fleetgrad/native/*.c src/fleetgrad/native/*.zig)
 	$(PYTHON) -m venv .venv
 	$(BIN)/python -m pip install --quiet --constraint requirements.lock uv
-	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --requirements requirements.lock --editable .
+	$(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --requirements requirements.lock --editable . \
+		--reinstall-package fleetgrad
 	$(BIN)/python -m compileall -q src
 	touch $@

@@ -62,7 +62,7 @@ from fleetgrad.cli.output import create_application
 from fleetgrad.cli.rollout_report import CommittedRollout, add_report_command
 arms = [[SimpleNamespace(unix_time={rollout_time}, may_act=index == 0, fraction=0.05)] for index in range(20)]
 history = dict(({name_format!r}.format(index), arms[index % 20]) for index in range({meter_count}))
-add_report_command(application := create_application(), lambda _: CommittedRollout(history, None, None))
+add_report_command(application := create_application(), lambda *_: CommittedRollout(history, None, None))
 application([{path!r}, "--time-zone", "UTC"])""",
 }
 

@@ -1,7 +1,7 @@
 """Runs a scenario with one part of the defence replaced, or with one of its constants changed.
 
-journal/stateless-defence.md has the results. The network is smaller than Murrow Grid's, and one run takes
-about two minutes on one core.
+journal/decisions/stateless-defence.md has the results. The network is smaller than Murrow Grid's, and one run
+takes about two minutes on one core.
 
     python experiments/defence_variants.py --attack decoys --aggregate pessimistic
     python experiments/defence_variants.py --attack decoys --constant coalition._MIN_GAP=0.3

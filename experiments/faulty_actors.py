@@ -40,7 +40,14 @@ def run_devices(task, directory, seconds, resources):
     basis, devices = BlockBasis(identities[0].spec), []
     for identity in identities:
         actor = Actor(basis, EPISODE_COUNT)
-        runtime = AgentRuntime(identity, directory / identity.name, basis, actor.source, byte_budget=10**8)
+        runtime = AgentRuntime(
+            identity,
+            directory / identity.name,
+            basis,
+            actor.source,
+            byte_budget=10**8,
+            runtime_directory=directory,
+        )
         devices.append((actor, resources.enter_context(runtime), FAULTS[identity.name]))
     end_time, day_index = time.monotonic() + seconds, 0
     while time.monotonic() < end_time:

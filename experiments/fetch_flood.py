@@ -3,7 +3,7 @@
     python experiments/fetch_flood.py ARCHIVE --hostile-count 750
 
 The worker runs in a child process on loopback, with a log that confirms the head after 2 ms. ARCHIVE is
-created on the first run. Hostile devices keep to their rate limit. See journal/fetch-cost.md.
+created on the first run. Hostile devices keep to their rate limit. See journal/decisions/fetch-cost.md.
 """
 
 import asyncio
@@ -29,9 +29,10 @@ from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.codec import decode_reply, encode_request
 from fleetgrad.protocol.envelope import SessionKeys, compute_agent_id, derive_public_key, read_request_nonce
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, Fetch, Reply, Request
+from fleetgrad.server.devices.contact_ring import ContactWriter
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.service import GatewayService
-from fleetgrad.server.gateway.udp import serve_udp
+from fleetgrad.server.gateway.udp import UdpListener
 from fleetgrad.storage.archive import Archive
 
 SPEC = PolicySpec(27, 1, "continuous", (448, 448), 0, 512, 2**-6, 4)
@@ -67,8 +68,10 @@ def append_history(archive: Archive, pass_count: int) -> None:
 async def serve_worker(path: Path, port: int) -> None:
     follower = ArchiveFollower(path)
     log = SimpleNamespace(confirm_head=lambda _: asyncio.sleep(0.002, follower.state.head_index))
-    service = GatewayService(follower, log, SERVER_KEY)
-    await asyncio.gather(service.serve_batches(), serve_udp(HOST, port, service.receive_datagram))
+    service = GatewayService(follower, log, SERVER_KEY, ContactWriter(path.with_name("contacts")), "")
+    listener = UdpListener(HOST, port)
+    service.responder.transmit_replies = listener.transmit_replies
+    await asyncio.gather(service.serve_batches(), listener.serve_datagrams(service.admission.receive_batch))
 
 
 def plan_requests(head: int, hostile_count: int, seconds: int) -> list[tuple[float, str, int, Fetch]]:

@@ -3,7 +3,8 @@
     python experiments/first_contacts.py --agent-count 19000 --busy-loop-count 1
 
 The worker has the last usable core, which it shares with the busy loops. Nothing is retried. Meanwhile
-online agents fetch, and a client pulls candidates as the learner does. See journal/reconnection-storm.md.
+online agents fetch, and a client pulls candidates as the learner does. See
+journal/decisions/reconnection-storm.md.
 """
 
 import asyncio

@@ -4,7 +4,7 @@
     python experiments/fleet_peak.py trade-off --plot docs/images/year-trade-off.png
 
 Each reward trains a small policy by Adam on true buildings, with no network and no adversary, so that the
-results show the reward and not the learner. journal/fleet-peak.md has them.
+results show the reward and not the learner. journal/decisions/fleet-peak.md has them.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 """Honest training on full gradients, with no delay, filter, quantization or byte limit.
 
 It measures what training one block at a time loses and, with `--population simulator`, what the server's
-simulator achieves without the fleet. journal/fedpg-br-baseline.md has the results.
+simulator achieves without the fleet. journal/decisions/fedpg-br-baseline.md has the results.
 
     python experiments/full_gradient.py scenarios/murrow.toml --damping 1 --set seed=1
 """

@@ -3,7 +3,7 @@
     python -m experiments.home_weights scenarios/homes.toml event_charge=1.25,peak_charge=12 peak_charge=4
 
 Each set of weights trains a small policy by Adam on the controllers' fitted models, dated January and July,
-so that the results show the reward and not the learner. journal/homes.md has them.
+so that the results show the reward and not the learner. journal/decisions/homes.md has them.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 """An attack on `inventory.toml` whose rows are the real gradients of shops within the declared ranges.
 
-journal/recorded-2-inventory-margin.md has the results.
+journal/bugs/learning/recorded-2-inventory-margin.md has the results.
 
     python -m experiments.trusted_variants default scenarios/inventory.toml hours=1 \
         fleet.attack=experiments.inventory_impersonation:OppositeCycle

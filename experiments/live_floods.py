@@ -4,7 +4,8 @@
 
 ARCHIVE is created on the first run. The worker has the last usable core, and the sender of unknown IDs
 the one before it. Hostile devices fetch random pairs of versions at their rate limit. A returning agent
-downloads its whole update, and the others one part. See journal/recorded-20-floods-delay-agents.md.
+downloads its whole update, and the others one part. See
+journal/bugs/rounds/recorded-20-floods-delay-agents.md.
 """
 
 import contextlib

@@ -1,6 +1,6 @@
 """Runs the dosing task with another design of the learner's check.
 
-journal/votes-2-off-center-fleet-is-rolled-back.md has the results.
+journal/bugs/learning/votes-2-off-center-fleet-is-rolled-back.md has the results.
 
     python -m experiments.off_center_check retained seed=1 fleet.attack=none \
         environment.options.min_offset=0.2 environment.options.max_offset=0.4
@@ -46,7 +46,7 @@ class RetainedReference(Reference):
         members = self.member_indexes[: len(self.member_indexes) // 2].repeat(2)
 
         def measure_returns(policy):
-            rng, task = np.random.default_rng(plan.seeds), self._simulator._task
+            rng, task = np.random.default_rng(plan.seeds), self._simulator.task
             batch = task.start_episodes("simulator", members, rng.integers(2**31, size=len(members)))
             parameters = self._simulator.get_parameters(policy)
             return run_episodes(self.basis.spec, parameters, batch, task.horizon, rng).rewards.sum(axis=1)

@@ -1,4 +1,4 @@
-"""Count the rounds that three replicas commit on one busy core (journal/cpu-starvation.md).
+"""Count the rounds that three replicas commit on one busy core (journal/decisions/cpu-starvation.md).
 
 Usage: taskset -c 0 python experiments/starved_cluster.py
 """

@@ -1,6 +1,6 @@
 """Compares the rounds of a targeted attack with the bounds of docs/algorithm.md, which defines the symbols.
 
-journal/targeted-attacks.md has the results.
+journal/decisions/targeted-attacks.md has the results.
 
     python experiments/step_bound.py scenarios/year.toml fleet.attack=graded_costliest_episodes hours=0.75
 """
@@ -11,10 +11,9 @@ from pathlib import Path
 import numpy as np
 
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.learning.defence.aggregate import MAX_SAMPLE_COUNT, WeightingBasis, aggregate_rows
+from fleetgrad.learning.defence.aggregate import MAX_SAMPLE_COUNT, aggregate_rows
 from fleetgrad.learning.defence.covariance import RIDGE
 from fleetgrad.learning.defence.monitor import check_version
-from fleetgrad.learning.optimizer.member_selection import get_new_rows
 from fleetgrad.learning.optimizer.state import decode_optimizer_state
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.simulation.attacks.optimal import OptimalSteering
@@ -26,8 +25,7 @@ EPISODE_BATCH_COUNT, CHECK_EPISODE_COUNT, CHECK_COUNT = 300, 256, 10_000
 
 def measure_round(context, gradients):
     reference, rng = context.get_learner().get_reference(context.step), np.random.default_rng(0)
-    new_rows = get_new_rows(reference.simulator_rows)
-    basis = WeightingBasis(reference.displacements, new_rows, context.honest.adversary_bound)
+    basis = reference.create_weighting_basis(context.honest.adversary_bound)
     rows = whiten_to_unit_rows(reference.metric, np.vstack([gradients, context.honest.gradients]))
     own, honest, scales = slice(len(gradients)), slice(len(gradients), None), np.ones(len(rows), np.float32)
     aggregate = aggregate_rows(rows, scales, basis, rng)

@@ -1,4 +1,6 @@
-"""An attack on the shortest trimmed mean. journal/recorded-2-inventory-margin.md has the results.
+"""An attack on the shortest trimmed mean.
+
+journal/bugs/learning/recorded-2-inventory-margin.md has the results.
 
 python -m experiments.trusted_variants default scenarios/inventory.toml hours=1 \
     fleet.attack=experiments.trimmed_steering:TrimmedSteering

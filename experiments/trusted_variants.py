@@ -1,6 +1,6 @@
 """Runs a scenario with another design of the trusted step.
 
-journal/fleet-influence.md and journal/margin-on-homes.md have the results.
+journal/decisions/fleet-influence.md and journal/decisions/margin-on-homes.md have the results.
 
     python -m experiments.trusted_variants regret scenarios/year.toml hours=2 fleet.attack=evasive_minority
 
@@ -47,7 +47,7 @@ class RegretReference(Reference):
 
     def compute_returns(self, version):
         rng, parameters = np.random.default_rng(self.member_indexes), self.get_parameters(version)
-        arguments = (self.basis.spec, parameters, self._simulator._task, self.member_indexes, rng)
+        arguments = (self.basis.spec, parameters, self._simulator.task, self.member_indexes, rng)
         episodes = collect_trajectories(*arguments, episode_count=4, population="simulator")
         return episodes.rewards.reshape(len(self.member_indexes), -1).sum(axis=1)
 

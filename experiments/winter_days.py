@@ -3,7 +3,7 @@
     python -m experiments.winter_days run/policy.safetensors environment.reward.peak_charge=12
 
 It prints changes from the matched thermostat in percent. The season's peak is one hour, so it also prints
-the fleet peaks of the coldest days. journal/winter.md has the results.
+the fleet peaks of the coldest days. journal/decisions/winter.md has the results.
 """
 
 import argparse

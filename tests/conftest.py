@@ -21,9 +21,30 @@ def pytest_collection_finish():
 
 @pytest.fixture(scope="session", autouse=True)
 def isolate_state_directory(tmp_path_factory):
-    """Keep receipts out of the user's home. Tests share the directory, as each cluster has its own key."""
+    """Keep records of restores out of the user's home. Each cluster's are under its own key."""
     with pytest.MonkeyPatch.context() as patch:
         patch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
+        yield
+
+
+@pytest.fixture
+def minio(tmp_path_factory, monkeypatch):
+    """A running `MinioServer`. The `AWS_*` variables of this process and its children point to it."""
+    from tests.repository.minio import MinioServer
+
+    with MinioServer(tmp_path_factory.mktemp("minio")) as server:
+        for name in [name for name in os.environ if name.startswith("AWS_")]:
+            monkeypatch.delenv(name)
+        for name, value in server.environment.items():
+            monkeypatch.setenv(name, value)
+        yield server
+
+
+@pytest.fixture(scope="session", autouse=True)
+def isolate_runtime_directory(tmp_path_factory):
+    """Keep the devices' leases out of /dev/shm, which concurrent test processes share."""
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setenv("FLEETGRAD_RUNTIME_DIRECTORY", str(tmp_path_factory.mktemp("runtime")))
         yield
 
 

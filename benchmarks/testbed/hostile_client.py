@@ -65,6 +65,7 @@ class HostileClient:
         if request is None:
             return None
         reply = decode_reply(self._keys.open_reply(datagram))
+        assert isinstance(reply, Reply | Refusal)  # it sends no poll
         self._listener.record_reply(self.identity.name, request, reply, 0.0)
         self._cookie = reply.cookie
         if isinstance(reply, Reply):

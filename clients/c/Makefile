@@ -31,7 +31,7 @@ $(CHECK_PROGRAMS): $(BUILD_DIRECTORY)/%: $(BUILD_DIRECTORY)/checks/%.o $(PARSER_
 	$(CC) $(CFLAGS) $(LDFLAGS) -o $@ $^ $(LDLIBS)
 
 # Only the library is free of POSIX.
-$(BUILD_DIRECTORY)/cli/%.o: override CPPFLAGS += -D_POSIX_C_SOURCE=200809L
+$(BUILD_DIRECTORY)/cli/%.o: override CPPFLAGS += -D_XOPEN_SOURCE=700
 
 $(BUILD_DIRECTORY)/%.o: %.c $(HEADERS)
 	@mkdir -p $(@D)

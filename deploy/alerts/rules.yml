@@ -10,6 +10,14 @@ groups:
       - record: job:fleetgrad_paused:current
         expr: max by (job, cause) (fleetgrad_paused unless on (job, instance) instance:fleetgrad_ready:lagging)
 
+      # Prometheus renames the label `replica` to `exported_replica` if the target has a label of that name.
+      - record: replica:fleetgrad_storage_ready:named
+        expr: label_replace(fleetgrad_storage_ready, "replica", "$1", "exported_replica", "(.+)")
+      - record: replica:fleetgrad_storage_disk_sync_seconds:named
+        expr: label_replace(fleetgrad_storage_disk_sync_seconds, "replica", "$1", "exported_replica", "(.+)")
+      - record: replica:fleetgrad_storage_disk_free_bytes:named
+        expr: label_replace(fleetgrad_storage_disk_free_bytes, "replica", "$1", "exported_replica", "(.+)")
+
       - alert: FleetgradNoQuorum
         # A replica that does not answer has no fleetgrad_has_quorum series, so `up` supplies its 0.
         expr: max by (job) (fleetgrad_has_quorum or 0 * up{job=~"fleetgrad.*"}) == 0
@@ -46,7 +54,7 @@ groups:
       - alert: FleetgradStorageNotReady
         # A storage-only replica serves no metrics, so only its peers can report it.
         expr: >-
-          max by (job, replica) (fleetgrad_storage_ready) == 0
+          max by (job, replica) (replica:fleetgrad_storage_ready:named) == 0
           and on (job) max by (job) (fleetgrad_has_quorum) == 1
         for: 5m
         labels: {severity: warning}
@@ -103,15 +111,25 @@ groups:
           summary: More than 5% of submissions lose their weight as a coalition.
           runbook: docs/runbook.md#fleetgradcoalition
 
-      - alert: FleetgradFleetNotCovered
+      - alert: FleetgradSimulatorOverruled
         expr: >-
-          max by (job) (
-            avg_over_time(fleetgrad_separability[30m]) unless on (job, instance) instance:fleetgrad_ready:lagging
-          ) > 0.72
-        for: 15m
+          max by (job) (fleetgrad_simulator_correction unless on (job, instance) instance:fleetgrad_ready:lagging) > 0.5
+        for: 2m
         labels: {severity: warning}
         annotations:
-          summary: The fleet's gradients differ from those of the learner's simulator.
+          summary: A majority of the fleet overrules the learner's simulator.
+          runbook: docs/runbook.md#fleetgradsimulatoroverruled
+
+      - alert: FleetgradFleetNotCovered
+        expr: >-
+          max by (job) (fleetgrad_range_error unless on (job, instance) instance:fleetgrad_ready:lagging) > 1
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The fleet has moved the learner's simulator out of its ranges, so the lower margin applies.
+          description: >-
+            Ranges that are off:
+            {{ range printf "max by (range) (fleetgrad_range_off{job=%q})" $labels.job | query | sortByLabel "range" }}{{ .Labels.range }} {{ end }}
           runbook: docs/runbook.md#fleetgradfleetnotcovered
 
       # A paused round decides only stale submissions.
@@ -227,10 +245,18 @@ groups:
           summary: "{{ $labels.instance }} cannot evaluate the policy."
           runbook: docs/runbook.md#fleetgradevaluationmissing
 
+      - alert: FleetgradLinkSlow
+        expr: 5 * fleetgrad_peer_round_trip_seconds > on (job, instance) group_left fleetgrad_election_timeout_seconds
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The round trip from {{ $labels.instance }} to {{ $labels.peer }} exceeds a fifth of the election timeout."
+          runbook: docs/runbook.md#fleetgradlinkslow
+
       - alert: FleetgradDiskSlow
         expr: >-
           fleetgrad_disk_sync_seconds > 0.05
-          or max by (job, replica) (fleetgrad_storage_disk_sync_seconds) > 0.05
+          or max by (job, replica) (replica:fleetgrad_storage_disk_sync_seconds:named) > 0.05
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -240,18 +266,35 @@ groups:
       - alert: FleetgradDiskFilling
         expr: >-
           fleetgrad_disk_free_bytes < 5e9 or predict_linear(fleetgrad_disk_free_bytes[6h], 7 * 86400) < 0
-          or min by (job, replica) (fleetgrad_storage_disk_free_bytes) < 5e9
-          or max by (job, replica) (predict_linear(fleetgrad_storage_disk_free_bytes[6h], 7 * 86400)) < 0
+          or min by (job, replica) (replica:fleetgrad_storage_disk_free_bytes:named) < 5e9
+          or max by (job, replica) (predict_linear(replica:fleetgrad_storage_disk_free_bytes:named[6h], 7 * 86400)) < 0
         for: 30m
         labels: {severity: warning}
         annotations:
           summary: "{{ or $labels.instance $labels.replica }} has under 5 GB free, or will be full within a week."
           runbook: docs/runbook.md#fleetgraddiskfilling
 
-      - alert: FleetgradBackupMissing
-        expr: min by (job) (fleetgrad_backup_age_seconds) > 600
-        for: 1h
+      - alert: FleetgradRepositoryUnavailable
+        expr: max by (job) (fleetgrad_repository_available) == 0 unless max by (job) (fleetgrad_fenced) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No replica uploads the log. No change is confirmed, and no lease is granted after 24 hours.
+          runbook: docs/runbook.md#fleetgradrepositoryunavailable
+
+      - alert: FleetgradRepositoryLagging
+        expr: >-
+          min by (job) (fleetgrad_repository_lag_entries unless on (job, instance) instance:fleetgrad_ready:lagging) > 10
+          and max by (job) (fleetgrad_repository_available) == 1
+        for: 5m
         labels: {severity: warning}
         annotations:
-          summary: No backup has succeeded for over an hour.
-          runbook: docs/runbook.md#fleetgradbackupmissing
+          summary: A restore would lose more than 10 entries.
+          runbook: docs/runbook.md#fleetgradrepositorylagging
+
+      - alert: FleetgradFenced
+        expr: max by (job) (fleetgrad_fenced) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: Another cluster writes the repository. This one commits nothing, and grants no lease.
+          runbook: docs/runbook.md#fleetgradfenced

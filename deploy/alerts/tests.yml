@@ -14,7 +14,7 @@ tests:
       - {series: 'fleetgrad_activity_agents{job="fleetgrad", online="true", activity="refusing"}', values: 300x200}
       - {series: 'fleetgrad_activity_agents{job="fleetgrad", online="false", activity="refusing"}', values: 3000x200}
       - {series: 'fleetgrad_label_activity_agents{job="fleetgrad", label="a", value="b", online="true", activity="refusing"}', values: 2x200}
-      - {series: 'fleetgrad_separability{job="fleetgrad"}', values: 0.68x99 0.9 0.68x100}
+      - {series: 'fleetgrad_range_error{job="fleetgrad"}', values: 0.9x99 1.5 0.9x100}
       - {series: 'fleetgrad_version{job="fleetgrad"}', values: 0+2x200}
       - {series: 'fleetgrad_round_seconds{job="fleetgrad"}', values: 30x200}
       - {series: 'fleetgrad_round_overdue_seconds{job="fleetgrad"}', values: 1x200}
@@ -57,6 +57,29 @@ tests:
       - expr: count by (replica) (ALERTS{alertname="FleetgradStorageNotReady", alertstate="firing"})
         eval_time: 26m
         exp_samples: [{labels: '{replica="c"}', value: 1}]
+
+  - name: the targets have a label named replica
+    interval: 1m
+    input_series:
+      - {series: 'fleetgrad_has_quorum{job="fleetgrad", instance="a", replica="a"}', values: 1x10}
+      - {series: 'fleetgrad_storage_ready{job="fleetgrad", instance="a", replica="a", exported_replica="a"}', values: 1x10}
+      - {series: 'fleetgrad_storage_ready{job="fleetgrad", instance="a", replica="a", exported_replica="c"}', values: 0x10}
+      - {series: 'fleetgrad_storage_disk_sync_seconds{job="fleetgrad", instance="a", replica="a", exported_replica="c"}', values: 0.4x10}
+    promql_expr_test:
+      - expr: count by (replica) (ALERTS{alertname=~"FleetgradStorageNotReady|FleetgradDiskSlow", alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{replica="c"}', value: 2}]
+
+  - name: one of two links is too slow for the election timeout
+    interval: 1m
+    input_series:
+      - {series: 'fleetgrad_election_timeout_seconds{job="fleetgrad", instance="a"}', values: 0.5x10}
+      - {series: 'fleetgrad_peer_round_trip_seconds{job="fleetgrad", instance="a", peer="b"}', values: 0.08x10}
+      - {series: 'fleetgrad_peer_round_trip_seconds{job="fleetgrad", instance="a", peer="c"}', values: 0.3x10}
+    promql_expr_test:
+      - expr: count by (peer) (ALERTS{alertname="FleetgradLinkSlow", alertstate="firing"})
+        eval_time: 8m
+        exp_samples: [{labels: '{peer="c"}', value: 1}]
 
   - name: the disks of storage-only replicas are healthy, slow, filling and nearly full
     interval: 1m
@@ -108,7 +131,7 @@ tests:
       - {series: 'fleetgrad_activity_agents{job="fleetgrad-q", online="true", activity="off"}', values: 2800x1500}
       - {series: 'fleetgrad_label_activity_agents{job="fleetgrad-r", label="a", value="b", online="true", activity="refusing"}', values: 5x1500}
       - {series: 'fleetgrad_paused{job="fleetgrad-s", cause="automatic_rollback"}', values: 1x1500}
-      - {series: 'fleetgrad_separability{job="fleetgrad-t"}', values: 0.75x1500}
+      - {series: 'fleetgrad_range_error{job="fleetgrad-t"}', values: 1.1x1500}
       - {series: 'fleetgrad_version{job="fleetgrad-m"}', values: 1x1500}
       - {series: 'fleetgrad_disk_free_bytes{job="fleetgrad-n"}', values: 50000000000-10000000x1500}
       - {series: 'fleetgrad_disk_sync_seconds{job="fleetgrad-n"}', values: 0.4+0x1500}
@@ -138,6 +161,23 @@ tests:
           - {labels: '{alertname="FleetgradPolicyRefused", job="fleetgrad-q"}', value: 1}
           - {labels: '{alertname="FleetgradLabelRefusesPolicy", job="fleetgrad-r"}', value: 1}
 
+  - name: the coverage alert names the ranges that are off
+    interval: 1m
+    input_series:
+      - {series: 'fleetgrad_range_error{job="fleetgrad"}', values: 2x10}
+      - {series: 'fleetgrad_range_off{job="fleetgrad", range="mass"}', values: 1x10}
+      - {series: 'fleetgrad_range_off{job="fleetgrad", range="gain"}', values: 1x10}
+      - {series: 'fleetgrad_range_off{job="other", range="loss"}', values: 1x10}
+    alert_rule_test:
+      - alertname: FleetgradFleetNotCovered
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: {job: fleetgrad, severity: warning}
+            exp_annotations:
+              summary: The fleet has moved the learner's simulator out of its ranges, so the lower margin applies.
+              description: "Ranges that are off: gain mass "
+              runbook: docs/runbook.md#fleetgradfleetnotcovered
+
   - name: a job update is no drop of the return, but a later drop is
     interval: 1m
     input_series:
@@ -166,7 +206,7 @@ tests:
       - {series: 'fleetgrad_commit_age_seconds{job="fleetgrad", instance="b"}', values: 0+60x200}
       - {series: 'fleetgrad_round_seconds{job="fleetgrad", instance="b"}', values: 30x200}
       - {series: 'fleetgrad_coalition_fraction{job="fleetgrad", instance="a"}', values: 0.2x200}
-      - {series: 'fleetgrad_separability{job="fleetgrad", instance="a"}', values: 0.9x200}
+      - {series: 'fleetgrad_range_error{job="fleetgrad", instance="a"}', values: 3x200}
       - {series: 'fleetgrad_activity_agents{job="fleetgrad", instance="a", online="true", activity="refusing"}', values: 9x200}
     promql_expr_test:
       - expr: count by (alertname) (ALERTS{alertstate="firing"})
@@ -199,13 +239,34 @@ tests:
         eval_time: 30m
         exp_samples: [{labels: '{alertname="FleetgradOverloaded"}', value: 1}]
 
-  - name: backups report to one replica, and fail from minute 100
+  - name: the repository lags from minute 10, is unreachable from minute 20, and has a fence at minute 30
     interval: 1m
     input_series:
-      - {series: 'fleetgrad_backup_age_seconds{job="fleetgrad", instance="a"}', values: 150x100 210+60x100}
-      - {series: 'fleetgrad_backup_age_seconds{job="fleetgrad", instance="b"}', values: Inf+0x200}
+      - {series: 'up{job="fleetgrad"}', values: 1x40}
+      - {series: 'fleetgrad_has_quorum{job="fleetgrad"}', values: 1x40}
+      - {series: 'fleetgrad_repository_lag_entries{job="fleetgrad", instance="a"}', values: 1x9 11x30}
+      - {series: 'fleetgrad_repository_available{job="fleetgrad", instance="a"}', values: 1x19 0x20}
+      - {series: 'fleetgrad_repository_available{job="fleetgrad", instance="b"}', values: 0x40}
+      - {series: 'fleetgrad_fenced{job="fleetgrad", instance="a"}', values: 0x29 1x10}
     promql_expr_test:
-      - {expr: 'ALERTS{alertname="FleetgradBackupMissing"}', eval_time: 100m, exp_samples: []}
-      - expr: count by (alertname) (ALERTS{alertname="FleetgradBackupMissing", alertstate="firing"})
-        eval_time: 175m
-        exp_samples: [{labels: '{alertname="FleetgradBackupMissing"}', value: 1}]
+      - {expr: 'ALERTS{alertstate="firing"}', eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 18m
+        exp_samples: [{labels: '{alertname="FleetgradRepositoryLagging"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 22m
+        exp_samples: [{labels: '{alertname="FleetgradRepositoryUnavailable"}', value: 1}]
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 31m
+        exp_samples: [{labels: '{alertname="FleetgradFenced"}', value: 1}]
+
+  - name: a majority overrules the simulator
+    interval: 1m
+    input_series:
+      - {series: 'fleetgrad_simulator_correction{job="fleetgrad"}', values: 0.3x9 0.9x10}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="FleetgradSimulatorOverruled"}', eval_time: 9m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertname="FleetgradSimulatorOverruled", alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="FleetgradSimulatorOverruled"}', value: 1}

@@ -41,6 +41,7 @@ class Device:
             source,
             byte_budget=_BYTE_BUDGET,
             compute_seconds=0.5,
+            runtime_directory=self.state_directory,  # only for a simulated device: a real one needs a tmpfs
         )
 
 

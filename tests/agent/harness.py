@@ -1,5 +1,6 @@
 """Real agents against the real gateways, archive and round logic, in memory and in virtual time."""
 
+import errno
 import hashlib
 import heapq
 import itertools
@@ -14,6 +15,7 @@ from fleetgrad.agent.controller import Agent
 from fleetgrad.agent.identity import Identity, ReplicaAddress
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.coordinator import intake
 from fleetgrad.coordinator.entries import Device, Enrolment, Genesis, Rollback, Step
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.manifest import decode_manifest_table
@@ -24,6 +26,8 @@ from fleetgrad.learning.interface import StepResult
 from fleetgrad.policy.quantizer import get_encoded_size
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import encode_update
+from fleetgrad.protocol.certificates import CERTIFICATE_TYPE
+from fleetgrad.protocol.codec import DecodeError, decode_request
 from fleetgrad.protocol.envelope import compute_agent_id, derive_public_key
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.storage.archive import Archive
@@ -35,6 +39,19 @@ SPEC = PolicySpec(27, 1, "continuous", (448, 448), 0, block_count=512, lattice_s
 """The default policy, so that messages have their real sizes."""
 SMALL_SPEC = PolicySpec(3, 1, "continuous", (8,), 0, block_count=64, lattice_step=2**-7, gradient_bits=4)
 REPLICA_COUNT = 3
+
+
+def decode_without_sections(data):
+    """Decode a request as a gateway of release 0.7.0 does."""
+    if (request := decode_request(data)).has_sections:
+        raise DecodeError("flags are invalid")
+    return request
+
+
+def refuse_sections(monkeypatch):
+    """Make every gateway decode each request anew, as release 0.7.0 does."""
+    monkeypatch.setattr(intake, "decode_request", decode_without_sections)
+    monkeypatch.setattr(intake._BodyCache, "__getitem__", lambda _, data: intake._decode_body(data))
 
 
 class PowerCut(BaseException):
@@ -54,6 +71,17 @@ class MemoryStore:
         return json.loads(self.texts[name]) if name in self.texts else None
 
 
+class FailingStore(MemoryStore):
+    """With `errno.EROFS`, deletions fail too."""
+
+    error_number = 0
+
+    def write(self, name, document):
+        if self.error_number == errno.EROFS or (self.error_number and document):
+            raise OSError(self.error_number, "cannot write")
+        super().write(name, document)
+
+
 class RandomWalkLearner:
     """Accepts every row and moves each coefficient by up to `max_delta`."""
 
@@ -71,15 +99,15 @@ class RandomWalkLearner:
 class World:
     """The coordinator. A background agent submits in every round, so each round commits a version."""
 
-    def __init__(self, spec=SPEC, initial_update=b"", **settings):
+    def __init__(self, spec=SPEC, initial_update=b"", replica_count=REPLICA_COUNT, log_format=1, **settings):
         defaults = {"min_active_agents": 1, "min_accepted_count": 1, "max_adversary_fraction": 0}
         self.spec, self.config = spec, CoordinatorConfig(**defaults | settings)
         self.now = 0.0
         self.archive = Archive(IN_MEMORY)
-        genesis = Genesis(b"{}", spec, self.config, initial_update=initial_update)
+        genesis = Genesis(b"{}", spec, self.config, initial_update=initial_update, log_format=log_format)
         self.archive.append_entries([create_entry(None, genesis, 0.0)])
         self.learner = RandomWalkLearner()
-        self.gateways = [Gateway(self.archive, SERVER_PRIVATE_KEY) for _ in range(REPLICA_COUNT)]
+        self.gateways = [Gateway(self.archive, SERVER_PRIVATE_KEY) for _ in range(replica_count)]
         self.dead_replicas = set()
         self.refusal_reason = None
         """If set, every request is refused for this reason and no round closes."""
@@ -152,7 +180,7 @@ class World:
         self.schedule_event(close_time, self._close_round)
 
     def _close_round(self):
-        if not self.refusal_reason and len(self.dead_replicas) <= REPLICA_COUNT // 2:
+        if not self.refusal_reason and len(self.dead_replicas) <= len(self.gateways) // 2:
             self.commit_round()
         self._open_round()
 
@@ -169,31 +197,41 @@ class Controller(AgentListener):
         loss=0.0,
         seed=0,
         store=None,
+        boot_seconds=0,
         **agent_options,
     ):
         private_key = hashlib.sha256(name.encode()).digest()
-        replicas = (ReplicaAddress("", 0, 0),) * REPLICA_COUNT
+        replicas = (ReplicaAddress("", 0, 0),) * len(world.gateways)
         self.identity = Identity(
             name, private_key, derive_public_key(SERVER_PRIVATE_KEY), replicas, world.spec
         )
         world.commit_entry(Enrolment([Device(name, derive_public_key(private_key))]))
         self.world, self.store, self.agent_options = world, store or MemoryStore(), agent_options
         self.delay_seconds, self.jitter, self.loss = delay_seconds, jitter, loss
+        self.boot_seconds = boot_seconds
+        """How long the system has run when its first agent starts."""
         self.host, self.has_gradients = "address", True
         self.agent_index = world.archive.find_agent(compute_agent_id(name)).agent_index
         self.rng = random.Random(f"{name} {seed}")
         self.packets, self.requests, self.replies, self.outcomes, self.installations = [], [], [], [], []
+        self.polls, self.poll_replies, self._sent_requests = [], [], []
+        """`requests` and `replies` have the other messages."""
         self.transmitted = {}
         """The submissions that left the device, by (sequence, digest)."""
         self.agent = None
         self.start_agent()
 
     def start_agent(self):
-        """Start a new process, whose clock has an arbitrary origin."""
-        self._clock_offset = self.rng.uniform(-1e6, 1e6)
+        """Reboot the device. Its new clock has an arbitrary origin."""
+        self._clock_offset, self.boot_store = self.rng.uniform(-1e6, 1e6), FailingStore()
+        self._boot_time = self.get_clock_time() - self.boot_seconds
+        self.restart_process()
+
+    def restart_process(self):
         self._poll_time = None
         now, rng = self.get_clock_time(), random.Random(self.rng.random())
-        self.agent = Agent(self.identity, now, store=self.store, listener=self, rng=rng, **self.agent_options)
+        stores = {"store": self.store, "boot_store": self.boot_store, "boot_time": self._boot_time}
+        self.agent = Agent(self.identity, now, listener=self, rng=rng, **stores, **self.agent_options)
         self._schedule_poll()
 
     def stop_agent(self):
@@ -215,10 +253,18 @@ class Controller(AgentListener):
         """Called at every externally visible step. Subclasses raise `PowerCut`."""
 
     def record_request(self, name, request, now):
-        self.requests.append((self.world.now, request))
+        (self.requests if request.fetch or request.submission else self.polls).append(
+            (self.world.now, request)
+        )
+        self._sent_requests.append(request)
+
+    def record_poll_reply(self, name, request, reply, now):
+        self.poll_replies.append((self.world.now, reply))
 
     def record_reply(self, name, request, reply, now):
-        self.replies.append((self.world.now, reply))
+        (self.replies if request.fetch or request.submission else self.poll_replies).append(
+            (self.world.now, reply)
+        )
 
     def record_outcome(self, name, submission, outcome, now):
         self.reach_crash_point()
@@ -228,6 +274,9 @@ class Controller(AgentListener):
     def record_policy(self, name, policy, now):
         assert policy.coefficients.digest == self.world.archive.get_coefficients(policy.version).digest
         self.installations.append(policy.version)
+
+    def record_stable_policy(self, name, policy, now):
+        assert policy.coefficients.digest == self.world.archive.get_coefficients(policy.version).digest
 
     def count_outcomes(self):
         return Counter(outcome.code for outcome in dict(self.outcomes).values())
@@ -272,23 +321,29 @@ class Controller(AgentListener):
             self._run_step(self._poll)
 
     def _poll(self):
+        self._sent_requests = []
         transmissions = self.agent.poll(self.get_clock_time())
-        requests = self.requests[len(self.requests) - len(transmissions) :]
-        for (replica_index, datagram), (_, request) in zip(transmissions, requests, strict=True):
+        requests = self._sent_requests + [None] * sum(
+            t.datagram.startswith(CERTIFICATE_TYPE) for t in transmissions
+        )
+        for (replica_index, datagram), request in zip(transmissions, requests, strict=True):
             self.reach_crash_point()
-            if submission := request.submission:
+            if submission := request and request.submission:
                 self.transmitted[submission.sequence, submission.compute_digest()] = submission
             self._count_packet(datagram)
-            arguments = (replica_index, datagram, self.get_source_host(), self._send_replies)
+            arguments = (replica_index, datagram, self.get_source_host(), self.send_replies)
             for delay in self.draw_delays(datagram):
-                self.world.schedule_event(self.world.now + delay, self.world.deliver_request, *arguments)
+                self.world.schedule_event(self.world.now + delay, self.forward_request, *arguments)
             self.reach_crash_point()
         if (request := self.agent.take_gradient_request()) and self.has_gradients:
             size = get_encoded_size(self.identity.spec)
             self.agent.submit(request, {index: self.rng.randbytes(size) for index in request.block_indexes})
             self.reach_crash_point()
 
-    def _send_replies(self, datagrams):
+    def forward_request(self, *arguments):
+        self.world.deliver_request(*arguments)
+
+    def send_replies(self, datagrams):
         for datagram in datagrams:
             for delay in self.draw_delays(datagram):
                 self.world.schedule_event(self.world.now + delay, self.deliver_reply, self.agent, datagram)

@@ -42,7 +42,7 @@ def handler(monkeypatch):
 def test_log_on_a_frozen_disk_does_not_block_the_setpoints(tmp_path, monkeypatch, handler):
     controller = create_controller(tmp_path)
     monkeypatch.setattr("fleetgrad.agent.store.write_private_file", lambda *_: handler.is_released.wait(20))
-    monkeypatch.setattr("fleetgrad.agent.building_log._WRITE_TIMEOUT_SECONDS", 0.05)
+    monkeypatch.setattr("fleetgrad.agent.document_directory._WRITE_TIMEOUT_SECONDS", 0.05)
     arguments = (None, create_plan(32, 0), 1, Readings(24, 32, 0.5, 1), 22)
     (caller := threading.Thread(target=controller.choose_setpoint, args=arguments)).start()
     caller.join(1)
@@ -51,7 +51,7 @@ def test_log_on_a_frozen_disk_does_not_block_the_setpoints(tmp_path, monkeypatch
 
 
 def test_blocked_handler_hides_no_stop_and_no_rollback(tmp_path, monkeypatch, handler):
-    monkeypatch.setattr("fleetgrad.agent.store.write_private_file", raise_error)
+    monkeypatch.setattr("fleetgrad.agent.store.MonitoredFileStore.write", raise_error)
     assert_runtime_follows_the_cluster(tmp_path, is_ready=handler.is_called.is_set)
     assert not handler.records
 

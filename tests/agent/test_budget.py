@@ -135,7 +135,9 @@ def test_budget_holds_when_each_copy_of_a_submission_causes_an_icmp_error(byte_b
     identity = Controller(World()).identity
     channel, byte_count = Channel(identity, UDP_IPV6_OVERHEAD, random.Random(0)), 0
     request = Request(identity.spec.fingerprint, 0, submission=Submission(1, 0, {0: bytes(1000)}))
-    while transmission := channel.seal_request(request, None, byte_budget, False, 0):
+    while transmission := channel.seal_request(
+        request, None, byte_budget - channel.meter.get_committed_bytes(0), byte_budget, False, 0
+    ):
         byte_count += len(transmission.datagram) + UDP_IPV6_OVERHEAD.per_datagram
         byte_count += 2 * get_icmp_error_size(transmission.datagram, UDP_IPV6_OVERHEAD)
     assert 0 < byte_count <= byte_budget
@@ -176,7 +178,8 @@ def restart_with_unanswered_fetches_on_a_full_disk(**agent_options):
 def test_restored_reservations_do_not_block_the_uptime_share_on_a_full_disk():
     device = restart_with_unanswered_fetches_on_a_full_disk()
     device.world.run_for(2 * BUDGET_RETRY_SECONDS + 1)
-    assert device.requests
+    assert device.polls
+    device.world.run_until(lambda: device.requests, 2 * BUDGET_RETRY_SECONDS)
 
 
 @pytest.mark.parametrize(
@@ -190,3 +193,50 @@ def test_budget_holds_if_each_restart_restores_the_same_reservations(byte_budget
         device.world.run_for(interval_seconds)
         device.start_agent()
     assert device.compute_max_hourly_bytes() <= byte_budget
+
+
+@pytest.mark.parametrize("byte_budget", [30_000, 300_000])
+@pytest.mark.parametrize("uptime_seconds", [5, 60, 200])
+@pytest.mark.parametrize("restart_name", ["start_agent", "restart_process"])
+def test_budget_holds_through_frequent_restarts_on_a_full_disk(byte_budget, uptime_seconds, restart_name):
+    world = World()
+    world.change_blocks(40 if byte_budget < 100_000 else 400)
+    device = Controller(world, store=FailingStore(), byte_budget=byte_budget)
+    device.store.error_number = errno.ENOSPC
+    for _ in range(HOUR // uptime_seconds):
+        world.run_for(uptime_seconds)
+        getattr(device, restart_name)()
+    assert device.sum_bytes() <= byte_budget
+    assert restart_name == "start_agent" or device.sum_bytes() > 0.02 * byte_budget
+
+
+@settings(max_examples=15)
+@given(
+    failure_seconds=st.sampled_from([0, 100, 1500, 3000]),
+    delay_seconds=st.sampled_from([0.5, 600]),
+    clock_step_seconds=st.sampled_from([0, 2 * HOUR]),
+    uptimes=st.lists(st.sampled_from([10, 300, 3500]), min_size=3, max_size=8),
+)
+def test_budget_holds_if_the_disk_fails_during_a_download(
+    failure_seconds, delay_seconds, clock_step_seconds, uptimes
+):
+    world, offset = World(), 0
+    world.change_blocks(200)
+    options = {"byte_budget": 60_000, "get_unix_time": lambda: world.now + offset}
+    device = Controller(world, delay_seconds=delay_seconds, store=FailingStore(), **options)
+    world.run_for(failure_seconds)
+    device.store.error_number = errno.EROFS
+    for uptime_seconds in [*uptimes, HOUR]:
+        offset += clock_step_seconds
+        world.run_for(uptime_seconds)
+        device.start_agent()
+    assert device.compute_max_hourly_bytes() <= 60_000
+
+
+def test_time_since_the_boot_lets_an_agent_on_a_full_disk_fetch_at_once_but_only_once():
+    identity, store, boot_store = Controller(World()).identity, FailingStore(), FailingStore()
+    store.error_number = errno.ENOSPC
+    request_counts = [
+        len(Agent(identity, 90, store=store, boot_store=boot_store, boot_time=0).poll(90)) for _ in range(20)
+    ]
+    assert request_counts[0] == 1 and not any(request_counts[5:])

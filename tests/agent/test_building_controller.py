@@ -18,7 +18,8 @@ from fleetgrad.envs.factory import create_task
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_inputs import convert_plan
 from fleetgrad.estimation.building_model.fitting import create_nameplate_models
-from fleetgrad.estimation.day_records import DayRecord
+from fleetgrad.estimation.building_model.observations import Observer
+from fleetgrad.estimation.day_records import DayRecord, create_days
 from fleetgrad.estimation.own_building import Reward
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.imitation import create_initial_coefficients
@@ -81,16 +82,16 @@ def test_observations_from_the_log_are_those_of_the_task():
     day = TASK.create_problem("fleet", 0 * days, days).days.events.is_active.any(axis=0).argmax()
     building.start_day(int(day))
     episodes = TASK.start_episodes("fleet", np.array([0]), np.array([day]))
-    temperature = episodes.problem.initial_state[0, 0]
+    temperatures, states = episodes.problem.initial_state[0], []
     for hour in range(24):
         record.apply_plan(convert_plan(building.read_plan(hour)), hour)
-        record.start_temperatures[hour] = temperature
         record.measured_outdoor_temperatures[hour] = building.read_sensors(hour).outdoor_temperature
-        observations = record.compute_observations(building.nameplate, hour)
-        np.testing.assert_allclose(observations, episodes.get_observations(), atol=1e-6)
+        observer = Observer(building.nameplate, create_days([record]), temperatures)
+        for state in states:
+            observer.record_hour(*state)
+        np.testing.assert_allclose(observer.get_observations(hour), episodes.get_observations(), atol=1e-6)
         episodes.step(np.array([[math.sin(hour)]]))
-        temperature = episodes.transitions[-1].state[0, 0]
-        record.load_ratios[hour] = (episodes.transitions[-1].cooling / building.nameplate.cooling_capacity)[0]
+        states.append((episodes.transitions[-1].state[0], episodes.transitions[-1].cooling))
 
 
 def test_model_starts_from_the_nameplate_and_a_restart_keeps_the_log(tmp_path, good_policy):

@@ -218,9 +218,10 @@ assert not threads[0].is_alive()
 
 
 def test_blocked_write_suspends_the_permission(tmp_path, monkeypatch):
-    def write_file(*arguments):
-        is_released.wait(60)
-        write_private_file(*arguments)
+    def write_file(path, *arguments):
+        if path.parent == tmp_path:  # the runtime directory is a tmpfs, which does not block
+            is_released.wait(60)
+        write_private_file(path, *arguments)
 
     world, is_released = World(SMALL_SPEC, round_seconds=0.1, min_window_rounds=1), threading.Event()
     gateway = ScriptedGateway(world)

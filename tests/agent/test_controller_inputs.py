@@ -205,6 +205,8 @@ def test_operator_can_pass_a_schedule(tmp_path):
 @pytest.mark.parametrize("hours", [[0, 1, *range(3, 24)], [0, 1, *range(1, 24)]])
 def test_daylight_saving_day_is_ordinary(tmp_path, hours):
     controller, plan = create_controller(tmp_path), create_plan(hour_count=len(hours))
+    month, day = (3, 8) if len(hours) == 23 else (11, 1)
+    plan = plan._replace(date=datetime.datetime(2026, month, day, tzinfo=ZoneInfo("America/New_York")))
     np.testing.assert_array_equal(convert_plan(plan)["prices"], create_plan().prices)
     for hour in hours:
         assert run_day(controller, POLICY, plan, [hour])[0].origin == "policy"
@@ -214,9 +216,12 @@ def test_daylight_saving_day_is_ordinary(tmp_path, hours):
 @pytest.mark.parametrize(
     ("date", "hours"),
     [
-        (datetime.date(2026, 3, 8), [0, 1, 3, 4]),  # United States
-        (datetime.date(2026, 3, 29), [0, 1, 2, 4]),  # Finland
-        (datetime.date(2026, 11, 1), [0, 1, 2, 3, 4]),  # without a call in the repeated hour
+        (datetime.datetime(2026, 3, 8, tzinfo=ZoneInfo("America/New_York")), [0, 1, 3, 4]),
+        (datetime.datetime(2026, 3, 29, tzinfo=ZoneInfo("Europe/Helsinki")), [0, 1, 2, 4]),
+        (
+            datetime.datetime(2026, 11, 1, tzinfo=ZoneInfo("America/Denver")),
+            [0, 1, 2, 3, 4],
+        ),  # one call in hour 1
     ],
 )
 def test_only_some_arrays_need_follow_a_real_clock_change(tmp_path, date, hours):
@@ -290,9 +295,9 @@ def test_clock_jump_is_reported_and_keeps_the_log(tmp_path, year):
 @pytest.mark.parametrize(
     ("date", "hours"),
     [
-        (datetime.date(2024, 4, 6), [*range(24), 23]),  # Santiago
-        (datetime.date(2024, 10, 31), [*range(24), 23]),  # Cairo
-        (datetime.date(2024, 3, 30), [*range(23)]),  # Nuuk
+        (datetime.datetime(2024, 4, 6, tzinfo=ZoneInfo("America/Santiago")), [*range(24), 23]),
+        (datetime.datetime(2024, 10, 31, tzinfo=ZoneInfo("Africa/Cairo")), [*range(24), 23]),
+        (datetime.datetime(2024, 3, 30, tzinfo=ZoneInfo("America/Nuuk")), [*range(23)]),
     ],
 )
 def test_clock_change_before_midnight_does_not_shift_the_plan(tmp_path, date, hours, names):
@@ -304,14 +309,16 @@ def test_clock_change_before_midnight_does_not_shift_the_plan(tmp_path, date, ho
         assert controller.fault == DeviceFault.NONE
 
 
-@pytest.mark.parametrize(
-    ("repeated_hour", "expected"), [(1, DeviceFault.NONE), (23, DeviceFault.INVALID_PLAN)]
-)
-def test_ambiguous_plan_needs_a_call_in_the_repeated_hour(tmp_path, repeated_hour, expected):
-    date = datetime.date(2024, 10, 26)  # Gaza repeats hour 1, and Beirut hour 23
-    controller, plan = create_controller(tmp_path), create_plan(hour_count=25)._replace(date=date)
-    run_day(controller, None, plan, sorted([*range(24), repeated_hour])[:6])
-    assert controller.fault == expected
+@pytest.mark.parametrize("hour_count", [23, 25])
+def test_only_the_zone_of_the_date_makes_23_or_25_values_valid(hour_count):
+    plan, valid_dates = create_plan(hour_count=hour_count), []
+    for day_index in range(366):
+        time = datetime.datetime(2024, 1, 1) + datetime.timedelta(day_index)
+        zones = None, datetime.UTC, ZoneInfo("America/Phoenix"), ZoneInfo("Europe/Berlin")
+        for date in (time.date(), *(time.replace(tzinfo=zone) for zone in zones)):
+            if np.isfinite(convert_plan(plan._replace(date=date))["prices"]).any():
+                valid_dates.append(date.isoformat())
+    assert valid_dates == ["2024-03-31T00:00:00+01:00" if hour_count == 23 else "2024-10-27T00:00:00+02:00"]
 
 
 @pytest.mark.parametrize(
@@ -321,6 +328,8 @@ def test_ambiguous_plan_needs_a_call_in_the_repeated_hour(tmp_path, repeated_hou
         (datetime.date(2024, 7, 14), 23, range(8, 17)),
         (datetime.date(2024, 7, 14), 23, range(1, 17)),
         (datetime.date(2024, 7, 14), 25, range(8, 17)),
+        (datetime.date(2024, 10, 26), 25, [0, 1, 1, 2]),  # Gaza repeats hour 1, and Beirut hour 23
+        (datetime.date(2024, 10, 27), 25, range(17)),  # Europe repeats an hour
         (datetime.datetime(2024, 10, 27, tzinfo=ZoneInfo("America/New_York")), 25, range(17)),
         (datetime.datetime(2024, 3, 31, tzinfo=ZoneInfo("America/New_York")), 23, [0]),
     ],

@@ -10,12 +10,10 @@ import pytest
 from fleetgrad.agent import building
 from fleetgrad.agent.building import BuildingController, Readings
 from fleetgrad.agent.policy_sync import Policy
-from fleetgrad.agent.store import FileStore, write_private_file
-from fleetgrad.estimation.day_records import DayRecord
+from fleetgrad.agent.store import write_private_file
 from fleetgrad.estimation.diagnosis import fit_and_diagnose
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.protocol.messages import DeviceFault
-from tests.agent.harness import PowerCut
 from tests.agent.test_controller_inputs import HOURS, create_controller, create_plan
 from tests.agent.test_home_controller import BASIS
 
@@ -107,181 +105,6 @@ def choose_setpoints(controller, outdoor, time, override=None, switch="auto", in
     return controller.choose_setpoint(None, plan, time % 24, readings, override, switch)[:2]
 
 
-def convert_to_release_0_6_0(directory):
-    store = FileStore(directory)
-    store.write("control-state", {})
-    for path in directory.glob("day-*"):
-        document = store.read(path.name)
-        document.pop("is_heating_forecast", None)
-        document.pop("call_counts", None)
-        if not DayRecord.from_document(document).has_plan:
-            document["is_heating"] = None
-        store.write(path.name, document)
-
-
-@pytest.mark.parametrize("start_time", [24 * 5 + 8, 24 * 10 + 8, 8], ids=["next_day", "later", "earlier"])
-def test_second_upgrade_ignores_the_state_from_before_a_firmware_rollback(tmp_path, start_time):
-    choose_setpoints(create_controller(tmp_path, BASIS), -5, 24 * 4 + 8, 21)
-    earlier_state = (tmp_path / "control-state").read_bytes()
-    controller = create_controller(tmp_path, BASIS)
-    for hour_offset, override in enumerate([None, None, 23]):
-        expected = choose_setpoints(controller, 32, start_time + hour_offset, override)
-    convert_to_release_0_6_0(tmp_path)
-    (tmp_path / "control-state").write_bytes(earlier_state)
-    assert choose_setpoints(create_controller(tmp_path, BASIS), 32, start_time + 3, 23) == expected
-
-
-def test_interrupted_call_after_a_second_upgrade_does_not_restore_the_outdated_state(tmp_path, monkeypatch):
-    def raise_power_cut(*_):
-        raise PowerCut
-
-    choose_setpoints(create_controller(tmp_path), -5, 8, 23)
-    earlier_state = (tmp_path / "control-state").read_bytes()
-    for time, override in [(46, None), (47, 23)]:
-        expected = choose_setpoints(create_controller(tmp_path), 32, time, override)
-    convert_to_release_0_6_0(tmp_path)
-    (tmp_path / "control-state").write_bytes(earlier_state)
-    with monkeypatch.context() as patch, pytest.raises(PowerCut):
-        patch.setattr(building, "fit_and_diagnose", raise_power_cut)
-        choose_setpoints(create_controller(tmp_path), 32, 48, 23)
-    assert choose_setpoints(create_controller(tmp_path), 32, 48, 23) == expected
-
-
-def log_override_of_release_0_6_0(directory, plan, setpoints):
-    """Log an override with (cooling, heating) `setpoints` at hour 0, whatever the mode of `plan` is."""
-    create_controller(directory).choose_setpoint(None, plan, 0, Readings(23, math.nan, 0), 23)
-    convert_to_release_0_6_0(directory)
-    replace_logged_setpoints(directory, 0, 0, setpoints)
-
-
-def replace_logged_setpoints(directory, sequence, hour, setpoints):
-    document = FileStore(directory).read(f"day-{sequence}")
-    document["setpoints"][hour], document["heating_setpoints"][hour] = setpoints
-    FileStore(directory).write(f"day-{sequence}", document)
-
-
-def log_override_after_a_gap(directory, forecast, reading, setpoints):
-    """Log `setpoints` at hour 1 of day 40, which confirms the jump, in the format of release 0.6.0."""
-    controller = create_controller(directory)
-    choose_setpoints(controller, forecast, 0)
-    for hour in (0, 1):
-        controller.choose_setpoint(None, create_plan(forecast, 40), hour, Readings(23, reading, 0), 23)
-    convert_to_release_0_6_0(directory)
-    replace_logged_setpoints(directory, 1, 1, setpoints)
-
-
-@pytest.mark.parametrize(
-    ("forecast", "reading", "override", "setpoints", "expected"),
-    [
-        (26, 11, 22, (26, 22), (26, 22)),
-        (26, math.nan, 22, (26, 22), (26, 22)),
-        (5, 19, 27, (27, 22), (27, 22)),
-        (5, 19, 22, (22, 20), (22, 20)),
-        (5, 5, 26, (26, 22), (28, 26)),
-        (26, 11, 23, (26, 22), (23, 21)),
-    ],
-)
-def test_upgrade_keeps_only_an_unchanged_override_that_a_reading_selected_after_a_gap(
-    tmp_path, forecast, reading, override, setpoints, expected
-):
-    log_override_after_a_gap(tmp_path, forecast, reading, setpoints)
-    assert choose_setpoints(create_controller(tmp_path), forecast, 24 * 40 + 2, override) == expected
-
-
-def test_upgrade_ignores_an_override_before_the_gap_that_equals_the_idle_setpoint(tmp_path):
-    choose_setpoints(create_controller(tmp_path), 5, 0, 22, "heat")
-    for hour in (0, 1):
-        create_controller(tmp_path).choose_setpoint(None, create_plan(5, 40), hour, Readings(23, 19, 0), 26)
-    convert_to_release_0_6_0(tmp_path)
-    replace_logged_setpoints(tmp_path, 1, 1, (26, 22))
-    assert choose_setpoints(create_controller(tmp_path), 5, 24 * 40 + 2, 26) == (26, 22)
-
-
-@pytest.mark.parametrize(
-    ("outdoors", "switch", "override", "expected"),
-    [((-5, 32), "auto", 22, (26, 22)), ((32, -5), "auto", 26, (26, 22)), ((32, -5), "heat", 26, (28, 26))],
-)
-def test_upgrade_keeps_the_mode_from_the_off_position_until_the_switch_selects_one(
-    tmp_path, outdoors, switch, override, expected
-):
-    controller, held = create_controller(tmp_path), override if switch == "auto" else 22
-    choose_setpoints(controller, outdoors[0], 23, held, "off")
-    choose_setpoints(controller, outdoors[1], 24, held, switch)
-    choose_setpoints(controller, outdoors[1], 25, held)
-    convert_to_release_0_6_0(tmp_path)
-    replace_logged_setpoints(tmp_path, 1, 1, (26, 22))
-    assert choose_setpoints(create_controller(tmp_path), outdoors[1], 26, override) == expected
-
-
-@pytest.mark.parametrize(
-    ("outdoor", "overrides", "expected"), [(32, (12, 12), (26, 12)), (-5, (24, 26), (28, 26))]
-)
-def test_upgrade_keeps_the_mode_of_an_override_that_is_older_than_the_log(
-    tmp_path, monkeypatch, outdoor, overrides, expected
-):
-    monkeypatch.setattr(BuildingController, "_start_day", lambda *_: None)
-    controller = create_controller(tmp_path)
-    for day in range(30):
-        choose_setpoints(controller, outdoor if day else -5, 24 * day, overrides[0])
-    convert_to_release_0_6_0(tmp_path)
-    assert choose_setpoints(create_controller(tmp_path), outdoor, 24 * 30, overrides[1]) == expected
-
-
-@pytest.mark.parametrize(("outdoor", "setpoints"), [(32, (26, 23)), (-5, (23, 21))])
-def test_upgrade_keeps_the_only_mode_that_gives_the_logged_setpoints(tmp_path, outdoor, setpoints):
-    log_override_of_release_0_6_0(tmp_path, create_plan(outdoor), setpoints)
-    assert choose_setpoints(create_controller(tmp_path), outdoor, 1, 23) == setpoints
-
-
-def test_policy_setpoints_in_a_log_of_release_0_5_0_select_no_mode(tmp_path):
-    log_override_of_release_0_6_0(tmp_path, create_plan(32), (24, 22))
-    document = FileStore(tmp_path).read("day-0")
-    del document["is_policy"]
-    FileStore(tmp_path).write("day-0", document)
-    assert choose_setpoints(create_controller(tmp_path, own_setpoints=(20, 24)), 32, 1, 22) == (22, 20)
-
-
-@pytest.mark.parametrize("name", ["prices", "outdoor_temperatures"])
-@pytest.mark.parametrize("outdoor", [32, -5])
-@pytest.mark.parametrize(("override", "expected"), [(21, (26, 21)), (24, (24, 22))])
-def test_upgrade_keeps_the_override_of_a_day_without_a_plan(tmp_path, name, outdoor, override, expected):
-    plan = create_plan(outdoor)._replace(**{name: None})
-    log_override_of_release_0_6_0(tmp_path, plan, expected)
-    setpoints = create_controller(tmp_path).choose_setpoint(None, plan, 1, Readings(23, outdoor, 0), override)
-    assert setpoints[:2] == expected
-
-
-@pytest.mark.parametrize("name", ["prices", "outdoor_temperatures"])
-@pytest.mark.parametrize("has_previous_day", [True, False])
-@pytest.mark.parametrize(("outdoor", "override", "expected"), [(-5, 26, (28, 26)), (32, 22, (22, 20))])
-def test_override_that_changes_to_the_idle_setpoint_during_an_upgrade_keeps_its_mode(
-    tmp_path, name, has_previous_day, outdoor, override, expected
-):
-    if has_previous_day:
-        choose_setpoints(create_controller(tmp_path), outdoor, 23)
-    plan, readings = create_plan(outdoor, 1)._replace(**{name: None}), Readings(24, outdoor, 0)
-    assert override in create_controller(tmp_path).choose_setpoint(None, plan, 9, readings, 24)[:2]
-    convert_to_release_0_6_0(tmp_path)
-    assert create_controller(tmp_path).choose_setpoint(None, plan, 10, readings, override)[:2] == expected
-
-
-def test_damaged_state_keeps_an_override_that_differs_from_the_mode_of_the_previous_day(tmp_path):
-    choose_setpoints(create_controller(tmp_path), 32, 23)
-    arguments = None, create_plan(-5, 3)._replace(outdoor_temperatures=None), 9, Readings(20, -5, 0), 21
-    assert create_controller(tmp_path).choose_setpoint(*arguments).heating == 21
-    (tmp_path / "control-state").write_bytes(b"damaged")
-    assert create_controller(tmp_path).choose_setpoint(*arguments).heating == 21
-
-
-def test_restart_after_an_upgrade_keeps_an_override_that_no_day_has_logged(tmp_path):
-    choose_setpoints(create_controller(tmp_path, BASIS), -5, 8)
-    convert_to_release_0_6_0(tmp_path)
-    for hour in (9, 10):
-        create_controller(tmp_path, BASIS).choose_setpoint(None, None, hour, Readings(24, -5, 0), 12)
-    assert choose_setpoints(create_controller(tmp_path, BASIS), 32, 24, 12) == (26, 12)
-
-
-@pytest.mark.parametrize("is_upgrade", [False, True])
 @pytest.mark.parametrize(
     ("outdoors", "overrides", "indoor", "expected"),
     [
@@ -291,14 +114,10 @@ def test_restart_after_an_upgrade_keeps_an_override_that_no_day_has_logged(tmp_p
         ((32, 32), (21, None), 21, (24, 20)),
     ],
 )
-def test_override_and_interlock_outlast_a_restart(
-    tmp_path, is_upgrade, outdoors, overrides, indoor, expected
-):
+def test_override_and_interlock_outlast_a_restart(tmp_path, outdoors, overrides, indoor, expected):
     controller = create_controller(tmp_path)
     for time, outdoor in enumerate(outdoors, 23):
         choose_setpoints(controller, outdoor, time, overrides[0], indoor=indoor)
-    if is_upgrade:
-        convert_to_release_0_6_0(tmp_path)
     assert (
         choose_setpoints(create_controller(tmp_path), outdoors[1], 25, overrides[1], indoor=indoor)
         == expected
@@ -396,6 +215,32 @@ def test_recovery_limit_holds_after_a_missed_hour_and_without_a_date(tmp_path, m
     assert controller.choose_setpoint(POLICY, plan, hour, readings).heating == pytest.approx(20.66)
 
 
+@pytest.mark.parametrize(("hour", "expected"), [(1, 24), (2, 20.66)])
+def test_recovery_after_a_missed_hour_starts_from_the_indoor_temperature(
+    tmp_path, monkeypatch, hour, expected
+):
+    fix_policy_actions(monkeypatch, np.zeros(24))
+    for call_hour, indoor in ((0, 24), (hour, 20)):
+        arguments = POLICY, create_plan(-5), call_hour, Readings(indoor, -5, 0)
+        setpoints = create_controller(tmp_path, BASIS).choose_setpoint(*arguments)
+    assert setpoints.heating == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("elapsed_hours", "load_ratio", "expected_name"),
+    [(1, 0, "heating"), (24 * 180, 0, "cooling"), (1, 0.4, "cooling")],
+)
+def test_system_clock_or_equipment_ends_an_old_season_without_a_plan_or_an_outdoor_reading(
+    tmp_path, monkeypatch, elapsed_hours, load_ratio, expected_name
+):
+    monkeypatch.setattr(building, "read_system_time", iter([0, 3600 * elapsed_hours]).__next__)
+    choose_setpoints(create_controller(tmp_path), -5, 23)
+    setpoints = create_controller(tmp_path).choose_setpoint(
+        None, None, 0, Readings(26, math.nan, load_ratio), 28
+    )
+    assert getattr(setpoints, expected_name) == 28
+
+
 def test_outdoor_sensor_that_contradicts_the_forecast_does_not_select_the_mode(tmp_path):
     controller = create_controller(tmp_path)
     for time in range(23, 54):
@@ -471,23 +316,6 @@ def test_second_outdoor_reading_confirms_a_change_of_season(tmp_path):
     assert choose_undated_setpoints(tmp_path, -4, 2, 25) == (27, 25)
 
 
-@pytest.mark.parametrize("override", [21, 23, 28])
-def test_old_log_of_another_season_gives_an_override_no_mode(tmp_path, override):
-    choose_setpoints(create_controller(tmp_path), -5, 23, 21)
-    convert_to_release_0_6_0(tmp_path)
-    for time in (4800, 4801):
-        assert choose_setpoints(create_controller(tmp_path), 32, time, override)[0] == override
-
-
-def test_idle_setpoint_in_a_log_of_release_0_5_0_is_no_override(tmp_path):
-    assert choose_setpoints(create_controller(tmp_path), 32, 0) == (24, 22)
-    convert_to_release_0_6_0(tmp_path)
-    document = FileStore(tmp_path).read("day-0")
-    del document["is_policy"]
-    FileStore(tmp_path).write("day-0", document)
-    assert choose_setpoints(create_controller(tmp_path), 32, 1, 22) == (22, 20)
-
-
 def test_blocked_write_does_not_block_the_setpoints(tmp_path, monkeypatch):
     def write_file(*arguments):
         writer_threads.append(threading.current_thread())
@@ -502,11 +330,11 @@ def test_blocked_write_does_not_block_the_setpoints(tmp_path, monkeypatch):
     controller, is_released, writer_threads = create_controller(tmp_path), threading.Event(), []
     with monkeypatch.context() as patch:
         patch.setattr("fleetgrad.agent.store.write_private_file", write_file)
-        patch.setattr("fleetgrad.agent.building_log._WRITE_TIMEOUT_SECONDS", 0.05, raising=False)
+        patch.setattr("fleetgrad.agent.document_directory._WRITE_TIMEOUT_SECONDS", 0.05)
         assert choose_setpoint(0, 23).cooling == choose_setpoint(1, 0).cooling == 22
         assert controller.fault == DeviceFault.STORAGE and not list(tmp_path.iterdir())
         is_released.set()
-        controller._records._writer.join()
+        controller._records._documents._writer.join()
     assert len(writer_threads) == 1
     choose_setpoint(1, 1)
     assert {path.name for path in tmp_path.iterdir()} == {"control-state", "day-0", "day-1"}

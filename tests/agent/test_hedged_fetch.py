@@ -11,7 +11,10 @@ def measure_fetch_through_failure(controller):
     world.dead_replicas.add(controller.agent._channel.link.replica_index)
     controller.requests.clear()
     world.run_until(lambda: controller.agent.policy.version > version, HOUR)
-    seconds = controller.replies[-1][0] - controller.requests[0][0]
+    seconds = (
+        max(time for time, reply in controller.replies if getattr(reply, "part", None))
+        - controller.requests[0][0]
+    )
     world.run_for(20)
     assert controller.agent._channel.link.replica_index not in world.dead_replicas
     return seconds, len(controller.requests)
@@ -27,7 +30,7 @@ def create_follower(delay_seconds):
 def test_fast_link_leaves_a_silent_replica_within_a_second(host, expected):
     controller = create_follower(0.05)
     controller.world.run_for(HOUR)
-    controller.host = host
+    controller.get_source_host = lambda: host if controller.requests else "address"  # a poll renews a cookie
     assert measure_fetch_through_failure(controller) == pytest.approx(expected, abs=0.001)
 
 

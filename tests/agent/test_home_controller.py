@@ -208,3 +208,45 @@ def test_override_weight_is_the_logged_rate_over_the_typical_one():
     assert estimate_override_weight(records) == 0.25
     records[0].setpoints[:] = 24
     assert estimate_override_weight(records) == (1 + 10) / 4
+
+
+@pytest.mark.parametrize(
+    ("fields", "outdoor", "switch", "expected"),
+    [
+        ({"cooling_capacity": 0}, 32, "auto", 22),
+        ({"cooling_capacity": 0}, 32, "heat", 24),
+        ({"cooling_capacity": 0}, -5, "auto", 24),
+        ({"heating_capacity": 0, "backup_capacity": 0}, -5, "auto", 26),
+    ],
+)
+def test_home_with_one_mode_follows_the_season_without_a_policy(tmp_path, fields, outdoor, switch, expected):
+    controller, arguments = (
+        create_controller(tmp_path, **fields),
+        (create_plan(outdoor), 0, Readings(24, outdoor, 0)),
+    )
+    name = "heating" if "cooling_capacity" in fields else "cooling"  # the other setpoint has no equipment
+    assert getattr(controller.choose_setpoint(None, *arguments, None, switch), name) == expected
+    assert getattr(controller.choose_setpoint(None, *arguments, 25, switch), name) == 25
+
+
+@pytest.mark.parametrize("backup_droop", [0.5, 1.1, 2])
+def test_backup_setpoint_locks_the_resistance_heater_out_during_a_recovery(
+    tmp_path, monkeypatch, policy, backup_droop
+):
+    monkeypatch.setattr(BuildingController, "_check_version", lambda *_: None)
+    controller, indoor = create_controller(tmp_path, backup_droop=backup_droop), 20
+    for hour in range(14):
+        heating = controller.choose_setpoint(policy, create_plan(-5), hour, Readings(indoor, -5, 0)).heating
+        assert indoor > controller.backup_setpoint == pytest.approx(heating - backup_droop)
+        indoor = min(heating, indoor + 0.3)
+    assert heating == 24
+
+
+@pytest.mark.parametrize(
+    ("fields", "has_policy", "override"), [({}, False, None), ({}, True, 26), (FURNACE, True, None)]
+)
+def test_override_furnace_or_missing_policy_gives_no_lockout(tmp_path, policy, fields, has_policy, override):
+    controller, arguments = create_controller(tmp_path, **fields), (create_plan(-5), 0, Readings(20, -5, 0))
+    controller.choose_setpoint(policy, *arguments)
+    controller.choose_setpoint(policy if has_policy else None, *arguments, override)
+    assert controller.backup_setpoint is None

@@ -1,6 +1,7 @@
 """`HttpTransport` against a server that hangs, or frames its response as a proxy may."""
 
 import contextlib
+import http.client
 import pickle
 import socket
 import subprocess
@@ -27,6 +28,7 @@ RESPONSES = {
     "chunked": b"HTTP/1.1 200 OK\r\nTransfer-Encoding: chunked\r\n\r\n3\r\n\5\0r\r\n4\r\neply\r\n0\r\n\r\n",
     "eof": b"HTTP/1.0 200 OK\r\n\r\n\5\0reply",
 }
+RESPONSES["interim"] = b"HTTP/1.1 103 Early Hints\r\nLink: </a>\r\n\r\n" + RESPONSES["length"]
 TIMEOUT_SECONDS = 30
 
 
@@ -125,3 +127,8 @@ def test_runtime_starts_the_http_thread_before_the_first_request(tmp_path, monke
     identity, threads = create_identity(World(SMALL_SPEC)), limit_thread_starts(monkeypatch, 2)
     with AgentRuntime(identity, tmp_path, BlockBasis(SMALL_SPEC), transport="http"):
         assert "agent HTTP" in [thread.name for thread in threads]
+
+
+def test_body_shorter_than_its_content_length_is_an_error():
+    with pytest.raises(http.client.IncompleteRead):
+        http_client._ResponseBuffer(RESPONSES["length"][:-1], is_at_eof=True).parse_body()

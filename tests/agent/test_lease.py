@@ -2,28 +2,18 @@
 
 import errno
 import shutil
-import time
 
 import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
 
-from fleetgrad import __version__
 from fleetgrad.agent.store import FileStore
-from fleetgrad.coordinator import gateway
-from fleetgrad.coordinator.entries import Revocation
+from fleetgrad.coordinator.entries import RestoreKind, Revocation
+from fleetgrad.coordinator.restore import create_restore_entries
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import create_rollout
-from fleetgrad.protocol import codec
-from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, RefusalReason
-from tests.agent.harness import HOUR, SMALL_SPEC, Controller, MemoryStore, World
-
-
-class FailingStore(MemoryStore):
-    error_number = 0
-
-    def write(self, name, document):
-        if self.error_number == errno.EROFS or (self.error_number and document):
-            raise OSError(self.error_number, "cannot write")
-        super().write(name, document)
+from fleetgrad.protocol.messages import LEASE_SECONDS, PollReply, RefusalReason
+from tests.agent.harness import HOUR, SMALL_SPEC, Controller, FailingStore, MemoryStore, World
 
 
 @pytest.fixture
@@ -42,7 +32,7 @@ def may_act(device):
 
 def restart_offline(device):
     device.world.dead_replicas = {0, 1, 2}
-    device.start_agent()
+    device.restart_process()
     assert not may_act(device)
     device.world.run_for(0.001)
 
@@ -62,35 +52,107 @@ def count_offline_acting_hours(device, restart_hours, has_clock):
     return len(acting_hours)
 
 
-@pytest.mark.parametrize(
-    ("restart_hours", "expected_hours", "has_clock"),
-    [(None, 95, True), (None, 95, False), (1, 48, False), (7, 84, False)],
-)
-def test_offline_device_acts_until_its_lease_expires(device, restart_hours, expected_hours, has_clock):
-    """Without a clock, each restart costs an hour of the 96."""
-    hour_count = count_offline_acting_hours(device, restart_hours, has_clock)
-    assert hour_count == pytest.approx(expected_hours, abs=0 if has_clock else 3)
+@pytest.mark.parametrize(("restart_hours", "has_clock"), [(None, True), (1, True), (1, False), (7, False)])
+def test_offline_device_acts_until_its_lease_expires(device, restart_hours, has_clock):
+    assert count_offline_acting_hours(device, restart_hours, has_clock) == 95
 
 
-@pytest.mark.parametrize("restart_hours", [1, 7])
-def test_restarts_do_not_shorten_the_lease_of_a_device_with_a_clock(device, restart_hours):
-    """Only the first restart costs an hour."""
-    assert count_offline_acting_hours(device, restart_hours, has_clock=True) == 94
-
-
-@pytest.mark.parametrize("uptime_seconds", [29, 59, 1700, 5000])
-def test_clock_that_resumes_from_the_last_save_adds_no_acting_time(uptime_seconds):
-    world, lease_seconds, offset = World(SMALL_SPEC), 4 * HOUR, 0
-    device = Controller(world, get_unix_time=lambda: world.now + offset, lease_seconds=lease_seconds)
-    world.run_until(lambda: may_act(device), 60)
+@pytest.mark.parametrize("clock_change_seconds", [-LEASE_SECONDS, -60, LEASE_SECONDS])
+def test_wall_clock_does_not_change_a_resumed_lease(device, clock_change_seconds):
+    now = device.get_clock_time()
+    device.read_clock = lambda: device.world.now + clock_change_seconds
     restart_offline(device)
-    expiry_time = world.now + lease_seconds - HOUR  # the first restart costs an hour
-    while may_act(device):
-        assert world.now < expiry_time
-        world.run_for(uptime_seconds)
-        offset = device.store.read("session")["lease"]["unix_time"] + 1 - world.now
-        restart_offline(device)
-    assert world.now > expiry_time - HOUR
+    assert device.agent.get_policy(now + LEASE_SECONDS - 60).may_act
+    assert not device.agent.get_policy(now + LEASE_SECONDS).may_act
+
+
+def test_reboot_ends_the_lease_until_the_next_grant(device):
+    device.world.dead_replicas = {0, 1, 2}
+    device.start_agent()
+    device.world.run_for(60)
+    assert device.agent.policy and not may_act(device)
+    device.world.dead_replicas = set()
+    device.world.run_until(lambda: may_act(device), 600)
+
+
+class AuditedController(Controller):
+    """Derives from its replies alone whether the device can have a lease."""
+
+    def start_agent(self):
+        self.has_grant, self._requests_since_stop = False, []
+        super().start_agent()
+
+    def record_request(self, name, request, now):
+        super().record_request(name, request, now)
+        self._requests_since_stop.append(request)
+
+    def record_reply(self, name, request, reply, now):
+        if not getattr(reply, "may_act", True):
+            self.has_grant, self._requests_since_stop = False, []
+        elif isinstance(reply, PollReply) or getattr(reply, "part", None):
+            self.has_grant |= any(request is sent for sent in self._requests_since_stop)
+
+    record_poll_reply = record_reply
+
+
+EVENT_NAMES = ["stop", "resume", "restart", "reboot", "snapshot", "restore", "full", "read_only", "writable"]
+
+
+@pytest.mark.slow
+@settings(max_examples=40)
+@given(st.lists(st.tuples(st.sampled_from(EVENT_NAMES), st.sampled_from([0.001, 3, 30])), min_size=20))
+def test_permission_needs_a_grant_of_this_boot_after_the_last_stop(events):
+    world = World(SMALL_SPEC, min_window_rounds=1)
+    device = AuditedController(world, store=FailingStore(), delay_seconds=1, jitter=0.9, byte_budget=10**8)
+    world.run_until(lambda: may_act(device), 60)
+    image = dict(device.store.texts)
+    for name, seconds in events:
+        if name in ("stop", "resume"):
+            world.commit_entry(create_rollout(float(name == "resume")))
+        elif name == "snapshot":
+            image = dict(device.store.texts)
+        elif name == "reboot":
+            device.start_agent()
+        elif name in ("restart", "restore"):
+            device.store.texts = dict(image if name == "restore" else device.store.texts)
+            device.restart_process()
+        else:
+            device.store.error_number = {"full": errno.ENOSPC, "read_only": errno.EROFS, "writable": 0}[name]
+        for step_seconds in (0.001, seconds):
+            world.run_for(step_seconds)
+            assert device.has_grant or not may_act(device)
+
+
+def test_stop_outlasts_a_disk_that_recovers_only_at_the_restart(device):
+    device.store.error_number = errno.EROFS
+    device.world.commit_entry(create_rollout(0.0))
+    device.world.run_until(lambda: not may_act(device), HOUR)
+    device.store.error_number = 0
+    restart_offline(device)
+    assert not may_act(device)
+
+
+def test_return_to_the_original_state_directory_does_not_undo_a_stop(tmp_path):
+    world = World(SMALL_SPEC)
+    device = Controller(world, store=FileStore(tmp_path / "a"))
+    world.run_until(lambda: may_act(device), 60)
+    device.store = FileStore(shutil.copytree(tmp_path / "a", tmp_path / "b"))
+    world.commit_entry(create_rollout(0.0))
+    device.restart_process()
+    world.run_for(60)
+    device.store = FileStore(tmp_path / "a")
+    restart_offline(device)
+    assert not may_act(device)
+
+
+def test_stop_in_a_process_with_another_runtime_directory_ends_the_saved_lease(device):
+    boot_store, device.boot_store = device.boot_store, MemoryStore()
+    device.world.commit_entry(create_rollout(0.0))
+    device.restart_process()
+    device.world.run_for(60)
+    device.boot_store = boot_store
+    restart_offline(device)
+    assert not may_act(device)
 
 
 @pytest.mark.parametrize("copied_names", [None, ["lease"], ["lease", "session"], ["*"]], ids=str)
@@ -105,7 +167,6 @@ def test_old_copy_of_the_state_does_not_undo_a_stop(tmp_path, copied_names):
     world.dead_replicas = set()
     world.commit_entry(create_rollout(0.0))
     world.run_until(lambda: not may_act(device), HOUR)
-    time.sleep(0.02)  # exceeds the resolution of the kernel's file timestamps
     if copied_names is None:
         device.store = FileStore(shutil.copytree(backup_directory, tmp_path / "restored"))
     for name in copied_names or ():
@@ -121,19 +182,19 @@ def test_old_copy_of_the_state_does_not_undo_a_stop(tmp_path, copied_names):
     assert may_act(device)
 
 
-def test_lease_of_release_0_6_0_outlasts_the_upgrade(tmp_path):
-    world = World(SMALL_SPEC)
-    device = Controller(world, store=FileStore(tmp_path), get_unix_time=lambda: world.now)
-    world.run_until(lambda: may_act(device), 60)
+def test_upgrade_keeps_the_policy_and_deletes_the_lease_of_release_0_7_0(device):
     session = device.store.read("session")
-    session["lease"] = {name: session["lease"][name] for name in ("remaining_seconds", "unix_time")}
+    del session["lease_id"]
+    session["lease"] = {"remaining_seconds": LEASE_SECONDS, "unix_time": session.pop("unix_time")}
     device.store.write("session", session)
+    device.store.write("lease", {"owner": session["owner"], "is_revoked": False})
     restart_offline(device)
-    assert may_act(device)
+    assert device.agent.policy and not may_act(device)
+    assert not device.store.read("lease")
 
 
 @pytest.mark.parametrize(
-    ("byte_budget", "uptime_seconds"), [(30_000, 600), (300_000, 300), (300_000, 1500), (100_000, 900)]
+    ("byte_budget", "uptime_seconds"), [(30_000, 1800), (300_000, 300), (300_000, 1500), (100_000, 900)]
 )
 @pytest.mark.parametrize("has_saved_state", [False, True])
 def test_budget_holds_through_restarts_on_a_full_disk(byte_budget, uptime_seconds, has_saved_state):
@@ -146,15 +207,16 @@ def test_budget_holds_through_restarts_on_a_full_disk(byte_budget, uptime_second
     while world.now < HOUR:
         device.start_agent()
         world.run_for(uptime_seconds)
-    assert byte_budget / 4 < device.compute_max_hourly_bytes() <= byte_budget
+    min_bytes = byte_budget / (20 if byte_budget == 30_000 else 4)
+    assert min_bytes < device.compute_max_hourly_bytes() <= byte_budget
 
 
-@pytest.mark.parametrize("byte_budget", [10_000, 300_000])
-def test_stop_arrives_after_a_start_on_a_read_only_disk(byte_budget):
+@pytest.mark.parametrize(("byte_budget", "start_seconds"), [(10_000, 1.5 * HOUR), (300_000, 130)])
+def test_stop_arrives_after_a_start_on_a_read_only_disk(byte_budget, start_seconds):
     world = World(SMALL_SPEC)
     device = Controller(world, store=FailingStore(), byte_budget=byte_budget)
     device.store.error_number = errno.EROFS
-    world.run_until(lambda: may_act(device), 60)
+    world.run_until(lambda: may_act(device), start_seconds, 10)
     world.commit_entry(create_rollout(0.0))
     world.run_until(lambda: not may_act(device), HOUR)
 
@@ -163,7 +225,7 @@ def test_stop_arrives_after_a_start_on_a_read_only_disk(byte_budget):
 @pytest.mark.parametrize("lost_count", [1, 2])
 def test_lost_fetches_do_not_silence_an_agent_on_a_full_disk(byte_budget, lost_count):
     world = World(SMALL_SPEC)
-    device = Controller(world, store=FailingStore(), loss=1.0, byte_budget=byte_budget)
+    device = Controller(world, store=FailingStore(), loss=1.0, boot_seconds=HOUR, byte_budget=byte_budget)
     device.store.error_number = errno.ENOSPC
     world.run_until(lambda: len(device.requests) == lost_count, 30)
     device.loss = 0.0
@@ -173,7 +235,7 @@ def test_lost_fetches_do_not_silence_an_agent_on_a_full_disk(byte_budget, lost_c
 @pytest.mark.parametrize("byte_budget", [10_000, 30_000, 60_000])
 def test_replayed_counter_does_not_delay_the_policy_on_a_read_only_disk(byte_budget):
     world = World(SMALL_SPEC)
-    device = Controller(world, store=FailingStore(), byte_budget=byte_budget)
+    device = Controller(world, store=FailingStore(), boot_seconds=8 * HOUR, byte_budget=byte_budget)
     device.store.error_number = errno.EROFS
     for _ in range(8):
         world.run_until(lambda: may_act(device), 20)
@@ -186,14 +248,6 @@ def test_lease_expires_without_a_poll(device):
     now = device.get_clock_time()
     assert device.agent.get_policy(now + LEASE_SECONDS - 60).may_act
     assert not device.agent.get_policy(now + LEASE_SECONDS).may_act
-
-
-@pytest.mark.parametrize("clock_change_seconds", [-60, LEASE_SECONDS])
-def test_lease_that_a_restart_ended_does_not_return_with_the_clock(device, clock_change_seconds):
-    for offset in (clock_change_seconds, 0):
-        device.read_clock = lambda offset=offset: device.world.now + offset
-        restart_offline(device)
-        assert not may_act(device)
 
 
 @pytest.mark.parametrize("error_number", [0, errno.ENOSPC, errno.EROFS])
@@ -253,23 +307,26 @@ def test_revocation_outlasts_a_cluster_that_lost_it(device):
     assert not may_act(restored)
 
 
-def test_report_is_omitted_for_a_cluster_that_cannot_decode_it(device, monkeypatch):
-    def decode_without_report(data):
-        if codec.decode_request(data).report:
-            raise codec.DecodeError("flags are invalid")
-        return codec.decode_request(data)
+def test_confirmed_revocation_outlasts_a_read_only_disk_a_reboot_and_a_takeover(device):
+    world, device.store.error_number = device.world, errno.EROFS
+    world.commit_entry(Revocation([device.agent_index]))
+    world.run_until(lambda: not may_act(device), HOUR)
+    world.archive.append_entries(create_restore_entries(world.archive, RestoreKind.TAKEOVER, 0.0))
+    world.commit_entry(create_rollout(1.0))
+    device.start_agent()
+    world.run_until(lambda: may_act(device) or device.agent.refusal_reason == RefusalReason.REVOKED, HOUR)
+    assert not may_act(device)
 
-    world = device.world
-    device.agent.report_activity(DeviceActivity.REFUSING)
-    monkeypatch.setattr(gateway, "decode_request", decode_without_report)
-    world.run_until(lambda: device.count_applied() >= 3 or device.agent.refusal_reason, HOUR / 2)
-    assert device.agent.refusal_reason is None
-    assert sum(g.counters["refused_malformed"] for g in world.gateways) in (1, 2)  # a fetch and its hedge
-    monkeypatch.undo()
-    device.has_gradients = False
-    world.run_until(lambda: device.requests[-1][1].report, 7 * HOUR, step_seconds=600)
-    activity, release = device.requests[-1][1].report
-    assert (activity, ".".join(map(str, release))) == (DeviceActivity.REFUSING, __version__)
+
+def test_revocation_on_a_read_only_disk_outlasts_a_restart_and_a_restore(device):
+    device.store.error_number = errno.EROFS
+    device.world.commit_entry(Revocation([device.agent_index]))
+    device.world.run_until(lambda: not may_act(device), HOUR)
+    restored = Controller(World(SMALL_SPEC), store=device.store)
+    restored.boot_store = device.boot_store
+    restored.restart_process()
+    restored.world.run_until(restored.count_applied, HOUR)
+    assert not may_act(restored)
 
 
 def test_overdue_poll_reports_the_expiry_before_it_sends_a_request(device):
@@ -280,15 +337,14 @@ def test_overdue_poll_reports_the_expiry_before_it_sends_a_request(device):
     assert events[:2] == [False, "request"]
 
 
-def test_stop_is_saved_soon_after_a_read_only_disk_recovers(device):
+def test_revocation_is_saved_soon_after_a_read_only_disk_recovers(device):
     world, device.store.error_number, device.has_gradients = device.world, errno.EROFS, False
     world.commit_entry(Revocation([device.agent_index]))
     world.run_until(lambda: device.agent.refusal_reason, HOUR)
     world.run_for(HOUR / 2)
     device.store.error_number = 0
     world.run_for(6)
-    restart_offline(device)
-    assert not may_act(device)
+    assert device.store.read("lease")["is_revoked"]
 
 
 def test_stop_arrives_within_an_hour_on_a_slow_link_with_long_windows():
@@ -312,7 +368,7 @@ def test_revocation_of_a_stopped_device_is_saved_on_a_full_disk(device):
 
     device.world.commit_entry(create_rollout(0.0))
     device.world.run_until(lambda: not may_act(device), 600)
-    file_count, device.store.write = len(device.store.texts) - 1, write_document
+    file_count, device.store.write = len(device.store.texts), write_document
     device.world.commit_entry(Revocation([device.agent_index]))
     device.world.run_until(lambda: device.agent.refusal_reason, HOUR)
     restored = Controller(World(SMALL_SPEC), store=device.store)

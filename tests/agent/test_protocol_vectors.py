@@ -8,6 +8,7 @@ from itertools import pairwise
 
 import numpy as np
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 from nacl import bindings
 
 from tests.agent.vectors import VECTORS_PATH, format_vectors
@@ -116,6 +117,19 @@ def test_vectors_match_the_implementation():
     )
 
 
+def test_certificate_follows_the_specification():
+    vector = {k: bytes.fromhex(v) if isinstance(v, str) else v for k, v in VECTORS["certificate"].items()}
+    fields = struct.pack("<Q", vector["generation"]) + vector["server_public_key"]
+    message = b"fleetgrad server key 1" + vector["fleet_id"] + fields
+    Ed25519PublicKey.from_public_bytes(vector["root_public_key"]).verify(vector["signature"], message)
+    assert vector["request"] == struct.pack("<BQ", 2, vector["known_generation"]) + vector["nonce"] + bytes(
+        96
+    )
+    assert vector["reply"] == b"\x02" + vector["nonce"] + fields + vector["signature"]
+    root_hash = hashlib.blake2b(vector["root_public_key"] + vector["fleet_id"], digest_size=16).digest()
+    assert vector["root_fingerprint"] == root_hash[:4]
+
+
 def test_keys_agent_id_and_fingerprint_follow_the_specification():
     provisioning, keys = VECTORS["provisioning"], VECTORS["keys"]
     private_key = bytes.fromhex(provisioning["private_key"])
@@ -163,6 +177,25 @@ def test_status_and_settings_follow_the_specification():
     assert struct.unpack_from("<B4f QQ", reply, 36) == (4, 0.25, 1.0, 1.5, 0.125, 0, 119)
     assert hash_bytes(reply[36:53])[:4].hex() == VECTORS["replies"][3]["settings_digest"]
     assert bytes.fromhex(VECTORS["replies"][4]["plaintext"])[9] == 2 | 8 | 16
+
+
+def test_sections_follow_the_specification():
+    section_list = struct.pack("<BBH", 1, 1, 12) + bytes(range(0xD0, 0xDC))
+    fetch, acknowledgement, poll = (
+        bytes.fromhex(vector["plaintext"]) for vector in VECTORS["section_requests"]
+    )
+    assert (fetch[25], fetch[27], len(fetch)) == (1 | 32 | 64, 0, 27 + 1 + 4 + 19)
+    assert (acknowledgement[25], acknowledgement[27:-4]) == (32 | 64, section_list)
+    reply, refusal, poll_reply, address_reply = (
+        bytes.fromhex(vector["plaintext"]) for vector in VECTORS["section_replies"]
+    )
+    assert (reply[9] & 192, reply[33:49], refusal[0], refusal[13:]) == (192, section_list, 8, section_list)
+    assert (poll[25], len(poll)) == (32 | 64 | 128, 27 + 1 + 4)
+    assert (poll_reply[0], *struct.unpack_from("<BI", poll_reply, 9)) == (128, 2 | 64 | 128, 96 * 3600)
+    assert poll_reply[14:] == section_list
+    addresses = struct.pack("<BHHB9sBHHB3s", 1, 7400, 7400, 9, b"d.example", 0, 1, 2, 3, b"::1")
+    summary = struct.pack("<BH4sH", 3, 6, hash_bytes(addresses), len(addresses))
+    assert address_reply[14:] == b"\3" + section_list[1:] + summary + struct.pack("<BH", 4, 24) + addresses
 
 
 def test_updates_digests_and_parameters_follow_the_specification():

@@ -71,4 +71,8 @@ def test_repaired_device_submits_again(counter, sequences, state):
     ],
 )
 def test_recovery_continues_before_a_long_run_of_free_numbers(used_sequences, expected):
-    assert find_recovery_sequence(used_sequences) == expected
+    assert find_recovery_sequence(zip(used_sequences, used_sequences, strict=True)) == expected
+
+
+def test_recovery_does_not_continue_inside_a_used_range():
+    assert find_recovery_sequence([(MAX_SEQUENCE, 2**21), (2**30, 2**30), (9, 1)]) == 9

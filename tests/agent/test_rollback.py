@@ -49,7 +49,7 @@ def test_rollback_ends_a_batch_of_episodes_at_the_next_exchange(restarts_gateway
     for index in range(REPLICA_COUNT * restarts_gateways):
         world.restart_gateway(index)
     wait_for_next_exchange(controller)
-    controller.start_agent()
+    controller.restart_process()
     world.run_for(0.001)  # the first poll resumes the lease
     expected = get_deployed_action(Policy(2, world.archive.get_coefficients(2)))
     assert actor.select_action(controller.agent.policy, OBSERVATION) == expected
@@ -141,10 +141,12 @@ class CheckedController(Controller):
         super().__init__(world, *arguments, store=store, **options)
 
     def record_reply(self, name, request, reply, now):
-        if isinstance(reply, Reply) and reply.is_rolled_back:
+        if getattr(reply, "is_rolled_back", False):
             self.reported_version = max(self.reported_version, self._arriving_version)
             self._snapshots.append(dict(self.store.texts))
         self._check_agent(self.agent)
+
+    record_poll_reply = record_reply
 
     def record_permission(self, name, may_act, now):
         self._check_agent(self.agent)
@@ -154,15 +156,15 @@ class CheckedController(Controller):
         super().deliver_reply(addressee, datagram)
         self._check_agent(self.agent)
         for texts in self._snapshots if self.reported_version else []:
-            store = MemoryStore()
-            store.texts = texts
-            restarted = Agent(self.identity, 0, store=store)
-            restarted.poll(0, is_online=False)
+            store, boot_store, now = MemoryStore(), MemoryStore(), self.get_clock_time()
+            store.texts, boot_store.texts = texts, dict(self.boot_store.texts)
+            restarted = Agent(self.identity, now, store=store, boot_store=boot_store)
+            restarted.poll(now, is_online=False)
             self._check_agent(restarted)
 
-    def _send_replies(self, datagrams):
+    def send_replies(self, datagrams):
         self._rollback_versions |= dict.fromkeys(datagrams, self.world.archive.find_rollback_version())
-        super()._send_replies(datagrams)
+        super().send_replies(datagrams)
 
     def _check_agent(self, agent):
         if agent and agent.policy and agent.policy.may_act:

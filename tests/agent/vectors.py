@@ -22,6 +22,14 @@ from fleetgrad.policy.network import compute_outputs
 from fleetgrad.policy.quantizer import decode_gradients, encode_gradient, get_encoded_size
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import encode_update
+from fleetgrad.protocol.addresses import ListedAddress, encode_address_list, summarize_address_list
+from fleetgrad.protocol.certificates import (
+    Root,
+    derive_root_public_key,
+    encode_certificate_reply,
+    encode_certificate_request,
+    sign_server_key,
+)
 from fleetgrad.protocol.codec import encode_reply, encode_request, join_datagrams
 from fleetgrad.protocol.envelope import SessionKeys, compute_agent_id, derive_public_key
 from fleetgrad.protocol.messages import (
@@ -33,6 +41,7 @@ from fleetgrad.protocol.messages import (
     Fetch,
     Outcome,
     OutcomeCode,
+    PollReply,
     Query,
     Refusal,
     RefusalReason,
@@ -170,8 +179,14 @@ def create_lease_vectors(request, permission, stop, refusal):
         (create_reply(120), 390_002, 390_005, 0),
         (create_reply(121, is_rolled_back=True), 390_006, 390_007, 0),
         (create_reply(121), 400_000, 400_001, 345_599),
-        (Refusal(RefusalReason.REVOKED, COOKIE), 400_002, 400_003, 0),
-        (permission, 400_004, 400_005, 0),
+        (PollReply(COOKIE, lease_seconds=7200), 400_003, 400_004, 7199),
+        (create_reply(121), 400_002, 400_005, 7198),
+        (replace(create_reply(121), lease_seconds=3600), 400_006, 400_007, 3599),
+        (replace(refusal, stop_token=bytes(12)), 400_006, 400_008, 0),
+        (PollReply(COOKIE), 400_009, 400_010, 345_599),
+        (PollReply(COOKIE, may_act=False), 400_011, 400_012, 0),
+        (Refusal(RefusalReason.REVOKED, COOKIE), 400_013, 400_014, 0),
+        (permission, 400_015, 400_016, 0),
     ]:
         if isinstance(reply, Reply):
             request = replace(request, fetch=Fetch(0, reply.part.target_version))
@@ -183,6 +198,37 @@ def create_lease_vectors(request, permission, stop, refusal):
         limit = {"min_valid_version": sync.min_valid_version} if lease_seconds else {}
         steps.append({"plaintext": encode_reply(reply), **times, **limit})
     return {"steps": steps}
+
+
+def create_section_vectors(stop):
+    """Each message also appears with a section of an unknown type before its token."""
+
+    def describe_message(message, plaintext, offset):
+        extended = (
+            plaintext[:offset] + bytes([plaintext[offset] + 1, 200, 3, 0, 7, 8, 9]) + plaintext[offset + 1 :]
+        )
+        return {"fields": asdict(message), "plaintext": plaintext, "extended_plaintext": extended}
+
+    token, report = bytes(range(0xD0, 0xDC)), DeviceReport(DeviceActivity.OFF, RELEASE)
+    requests = [
+        Request(SPEC.fingerprint, 11, COOKIE, 119, Fetch(119), report=report, has_sections=True),
+        Request(SPEC.fingerprint, 12, COOKIE, 119, report=report, has_sections=True, stop_token=token),
+        Request(SPEC.fingerprint, 13, COOKIE, 119, report=report, has_sections=True, is_poll=True),
+    ]
+    replies = [replace(stop, stop_token=token), Refusal(RefusalReason.REVOKED, COOKIE, 45_000, token)]
+    replies.append(PollReply(COOKIE, may_act=False, stop_token=token))
+    addresses = encode_address_list(
+        [ListedAddress(True, 7400, 7400, "d.example"), ListedAddress(False, 1, 2, "::1")]
+    )
+    summary = summarize_address_list(addresses)
+    replies.append(PollReply(COOKIE, stop_token=token, address_summary=summary, address_list=addresses))
+    return {
+        "section_requests": [describe_message(request, encode_request(request), 27) for request in requests],
+        "section_replies": [
+            describe_message(reply, encode_reply(reply), offset)
+            for reply, offset in zip(replies, (33, 13, 14, 14), strict=True)
+        ],
+    }
 
 
 def create_message_vectors(keys, agent_id, update, encoded_gradient):
@@ -228,7 +274,26 @@ def create_message_vectors(keys, agent_id, update, encoded_gradient):
         "lease": create_lease_vectors(requests[0], replies[0], replies[3], replies[2]),
         "requests": request_vectors,
         "replies": reply_vectors,
+        **create_section_vectors(replies[3]),
         "http_response_body": join_datagrams([vector["datagram"] for vector in reply_vectors[:2]]),
+    }
+
+
+def create_certificate_vectors():
+    root_key, nonce = bytes(range(64, 96)), bytes(range(0xD0, 0xDC))
+    root = Root(derive_root_public_key(root_key), bytes(range(0xE0, 0xF0)))
+    certificate = sign_server_key(root_key, root.fleet_id, 3, derive_public_key(bytes(range(96, 128))))
+    request = encode_certificate_request(2, nonce)
+    return {
+        "root_private_key": root_key,
+        "root_public_key": root.public_key,
+        "fleet_id": root.fleet_id,
+        "root_fingerprint": root.fingerprint,
+        "known_generation": 2,
+        "nonce": nonce,
+        "request": request,
+        **certificate._asdict(),
+        "reply": encode_certificate_reply(request, certificate),
     }
 
 
@@ -257,6 +322,7 @@ def format_vectors():
             **describe_sizes(SPEC),
         },
         **create_message_vectors(keys, agent_id, updates[0], encodings[1]["encoded"]),
+        "certificate": create_certificate_vectors(),
         "updates": updates,
         "basis": {
             "first_words": [int(word).to_bytes(8, "little") for word in generate_words(SPEC.seed, 4)],

@@ -24,7 +24,9 @@ SETTING = Setting("year", ())
 THERMOSTAT_RETURN = -10
 
 
-def write_run(directory, attack, gains, setting=SETTING, workshop_gain=4.0, heating_ratio=0.1):
+def write_run(
+    directory, attack, gains, setting=SETTING, workshop_gain=4.0, heating_ratio=0.1, variant="default"
+):
     """`gains` has the gain over the thermostat at each full hour. The tuned schedule gains 1."""
     curve = [CurvePoint(hour, hour, THERMOSTAT_RETURN + gain) for hour, gain in enumerate(gains)]
     defaults = {field.name: field.type() for field in msgspec.structs.fields(Report) if field.required}
@@ -39,7 +41,7 @@ def write_run(directory, attack, gains, setting=SETTING, workshop_gain=4.0, heat
     ratios = {"all": 0.2, "heating": heating_ratio, "cooling": 0.3}
     final_policy = FinalPolicy(16_000, {"house": 1.0, "workshop": workshop_gain}, ratios)
     directory.mkdir(exist_ok=True)
-    path = directory / Run("default", attack, 1).get_file_name(setting)
+    path = directory / Run(variant, attack, 1).get_file_name(setting)
     path.write_bytes(msgspec.json.encode(RunFile("", setting, "", Report(**defaults | values), final_policy)))
 
 
@@ -69,6 +71,18 @@ def test_figures_compare_an_attack_with_the_honest_run_and_the_learner_alone(tmp
     assert "| default | -8.000 | 2.000 | 1.200 | 1.000 | 0.900 |" in table
     assert "| 1.600 ipm | 0.800 ipm | 0.600 ipm | 0.600 ipm |" in table  # the learner alone is no attack
     assert "| 0.250 ipm (workshop) | 7.0% ipm | 0.0% |" in table
+
+
+def test_oracle_share_compares_a_wrong_simulator_with_the_honest_run_of_the_right_one(tmp_path):
+    write_run(tmp_path, "none", [1.0, 1.9, 2.0], variant="year")
+    write_run(tmp_path, "none", [1.0, 1.5, 1.6], variant="fabric")
+    write_run(tmp_path, "ipm", [1.0, 0.7, 1.2], variant="fabric")
+    merge_runs(tmp_path)
+    assert (
+        "| fabric | ipm | 1.200 | 0.600 | 0.750 | -0.300 | -0.300 | 0 |"
+        in (tmp_path / "table.md").read_text()
+    )
+    assert Run("year_july", "none", 1) in list_runs(["fabric_july"], [], [1])
 
 
 def test_runs_with_other_overrides_have_their_own_honest_pair_and_plot(tmp_path):

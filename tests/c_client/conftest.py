@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from tests.c_client.harness import CDevice, PythonDevice
+from tests.c_client.harness import CDevice, PythonDevice, create_gateway, fetch_policy
 
 SOURCE_DIRECTORY = Path(__file__).parents[2] / "clients" / "c"
 SANITIZER_FLAGS = "-O1 -g -fsanitize=address,undefined,float-cast-overflow -fno-sanitize-recover=all"
@@ -38,6 +38,30 @@ def release_directory(tmp_path_factory):
 @pytest.fixture(scope="session")
 def sanitized_directory(tmp_path_factory):
     return build_programs(tmp_path_factory.mktemp("sanitized"), f"CFLAGS={SANITIZER_FLAGS}")
+
+
+@pytest.fixture(autouse=True)
+def check_sanitizer_reports(tmp_path_factory, monkeypatch):
+    """An on-demand daemon has no standard error, so the sanitizers write to files."""
+    directory = tmp_path_factory.mktemp("sanitizer")
+    for name in ("ASAN_OPTIONS", "UBSAN_OPTIONS"):
+        monkeypatch.setenv(name, f"log_path={directory / 'report'}")
+    yield
+    assert [path.read_text() for path in directory.iterdir()] == []
+
+
+@pytest.fixture
+def new_device(sanitized_directory, tmp_path):
+    with CDevice(sanitized_directory / "fleetgrad-client", tmp_path, create_gateway()) as device:
+        device.world.commit_round()
+        yield device
+
+
+@pytest.fixture
+def device(new_device):
+    """It may act on version 1."""
+    assert fetch_policy(new_device)["may_act"]
+    return new_device
 
 
 @pytest.fixture(params=["python", "c"])

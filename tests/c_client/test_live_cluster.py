@@ -6,6 +6,7 @@ import select
 import shutil
 import socket
 import subprocess
+import tempfile
 import time
 from contextlib import ExitStack, suppress
 from dataclasses import replace
@@ -18,17 +19,22 @@ import safetensors.numpy
 from msgspec import structs
 
 from benchmarks.testbed.relay import DelayRelay
+from fleetgrad.agent.controller import DEFAULT_BYTE_BUDGET
 from fleetgrad.agent.identity import write_identity
+from fleetgrad.agent.runtime import AgentRuntime
 from fleetgrad.bench.controllers.fleet import SmallFleet, create_small_fleet_config
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
+from fleetgrad.config.replica import ReplicaPhase
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.config.weights_file import convert_to_tensors
+from fleetgrad.deployment import membership
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.envs.factory import create_task
 from fleetgrad.estimation.estimator import estimate_full_gradients
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.policy.network import select_actions
+from tests.cluster.harness import wait_until
 from tests.coordinator.job_harness import write_scenario
 from tests.server.harness import run_command
 
@@ -37,7 +43,7 @@ pytestmark = [pytest.mark.cluster, pytest.mark.slow]
 EPISODE_COUNT = 8
 # Each version changes another block, so a few versions need a download of several fetches.
 JOB = JobConfig(
-    learning=LearningConfig(algorithm="unfiltered"),
+    learning=LearningConfig(algorithm="unfiltered", requires_margin=False),
     coordinator=create_small_fleet_config(
         round_seconds=0.25, min_window_rounds=1, max_version_lag=1, rotation_versions=1
     ),
@@ -342,7 +348,9 @@ def test_filter_takes_the_gradients_among_those_of_python_agents_and_refuses_a_l
         fleet = SmallFleet(cluster.layout.directory, tmp_path)
         for index in range(5):
             identity = fleet.enrol_identity(f"python-{index}")
-            runtimes.enter_context(fleet.create_runtime(identity, compute_seconds=0.3))
+            # Rounds are 30 times as frequent as by default. The default budget would last for 40 of them.
+            options = {"compute_seconds": 0.3, "byte_budget": 30 * DEFAULT_BYTE_BUDGET}
+            runtimes.enter_context(fleet.create_runtime(identity, **options))
         device = Device(sanitized_directory / "fleetgrad-client", tmp_path, fleet.enrol_identity("c"))
         outcomes = {1: [], 30: [], 0.03: []}
         for scale in (1, 30, 0.03, 1):
@@ -400,3 +408,40 @@ def test_program_learns_its_arm_and_new_settings_and_then_trains(sanitized_direc
             policy = device.fetch_policy("--fault", "2")
             assert (policy.may_act, policy.action_std, policy.reward_weights[0]) == (fraction, action_std, 2)
             assert device.submit_new_gradient().outcome == "APPLIED"
+
+
+@pytest.mark.fault
+def test_both_clients_follow_the_replacement_of_every_replica_that_they_know(sanitized_directory, tmp_path):
+    with LocalCluster(tmp_path / "cluster", JOB) as cluster:
+        fleet = SmallFleet(cluster.layout.directory, tmp_path)
+        known_replicas = fleet.replicas[:1]
+        device = Device(
+            sanitized_directory / "fleetgrad-client", tmp_path, fleet.enrol_identity("c", known_replicas)
+        )
+        identities = {
+            transport: fleet.enrol_identity(transport, known_replicas) for transport in ("udp", "http")
+        }
+
+        def run_devices():
+            """Return once each has a new lease and an address list."""
+            assert device.fetch_policy().may_act
+            wait_until((device.state_directory / "addresses").exists)
+            for transport, identity in identities.items():
+                directory = tmp_path / transport
+                options = {"transport": transport, "runtime_directory": Path(tempfile.mkdtemp(dir=tmp_path))}
+                with AgentRuntime(identity, directory, BASIS, **options) as runtime:
+                    wait_until(
+                        lambda: runtime.policy and runtime.policy.may_act and len(runtime._replicas) > 2
+                    )
+
+        fleet.client.set_rollout(1.0)
+        name = membership.add_replica(cluster.layout).name
+        cluster.reload_configs()
+        cluster.start_replica(name)
+        membership.wait_for_phase(cluster.layout, [name], ReplicaPhase.ACTIVE, 120)
+        run_devices()
+        membership.remove_replicas(cluster.layout, ["replica-0"], 120)
+        cluster.kill_replicas("replica-0")
+        shutil.copytree(device.state_directory, tmp_path / "copy", ignore=shutil.ignore_patterns("socket"))
+        device.state_directory = tmp_path / "copy"  # It has no daemon, so the addresses come from the file.
+        run_devices()

@@ -1,78 +1,47 @@
 """The C program with concurrent and repeated commands, and with a failing disk."""
 
 import os
-import resource
-import signal
 
 import pytest
 
 from fleetgrad.agent.controller import Agent
 from fleetgrad.agent.store import FileStore
 from fleetgrad.coordinator.entries import Revocation
-from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import create_rollout
-from tests.agent.harness import SMALL_SPEC, World
+from tests.agent.harness import SMALL_SPEC, World, refuse_sections
 from tests.agent.test_settings import PROVISIONED, update_job
-from tests.c_client.harness import CDevice, ScriptedGateway
+from tests.c_client.harness import (
+    ROLLBACK_LINE,
+    STOP_LINE,
+    CDevice,
+    ScriptedGateway,
+    commit_command,
+    create_gateway,
+    fetch_policy,
+    has_permission_file,
+    limit_file_size,
+    make_unopenable,
+    roll_back_policy,
+    start_waiting_submit,
+)
 
-STOP_LINE = {"may_act": False, "lease_seconds": 0}
-ROLLBACK_LINE = {"is_rolled_back": True} | STOP_LINE
 MAX_HISTORY_COUNT = 256
 
 
-def create_gateway():
-    settings = {"max_version_lag": 300, "rotation_versions": 300}
-    return ScriptedGateway(World(SMALL_SPEC, round_seconds=0.02, min_window_rounds=1, **settings))
-
-
 @pytest.fixture
-def new_device(sanitized_directory, tmp_path):
-    with CDevice(sanitized_directory / "fleetgrad-client", tmp_path, create_gateway()) as device:
+def large_device(sanitized_directory, tmp_path):
+    """It may act on version 1, and the rollback that follows needs several requests."""
+    (directory := tmp_path / "large").mkdir()
+    with CDevice(sanitized_directory / "fleetgrad-client", directory, ScriptedGateway(World())) as device:
         device.world.commit_round()
+        assert fetch_policy(device)["may_act"]
+        device.world.change_blocks(60)
         yield device
 
 
-@pytest.fixture
-def device(new_device):
-    """It may act on version 1."""
-    assert fetch_policy(new_device)["may_act"]
-    return new_device
-
-
-def fetch_policy(device, *arguments, **process_options):
-    result = device.run_command("fetch", *arguments, **process_options)
-    assert result.status == 0, result.error
-    (line,) = result.lines
-    return line
-
-
-def has_permission_file(device):
-    return (device.state_directory / "permission").exists()
-
-
-def roll_back_policy(device):
-    device.world.commit_entry(create_rollback(device.world.archive, 0, "test"))
-
-
-def start_waiting_submit(device, options):
-    process = device.start_command("submit", *options)
-    device.serve_until(device.gateway.count_pending_submissions)
-    return process
-
-
-def limit_file_size(byte_count):
-    """Return the options of a process whose writes fail after `byte_count` bytes, as on a full disk."""
-
-    def set_limit():
-        signal.signal(signal.SIGXFSZ, signal.SIG_IGN)
-        resource.setrlimit(resource.RLIMIT_FSIZE, (byte_count, byte_count))
-
-    return {"preexec_fn": set_limit}
-
-
 @pytest.mark.parametrize("failure", ["parameters", "stdout", "kill"])
-def test_rollback_is_reported_until_a_fetch_has_delivered_its_result(device, tmp_path, failure):
-    roll_back_policy(device)
+def test_rollback_is_reported_until_a_fetch_has_delivered_its_result(large_device, tmp_path, failure):
+    device = large_device
     if failure == "parameters":
         result = device.run_command("fetch", "--parameters", tmp_path / "absent" / "parameters")
         assert (result.status, result.lines) == (1, [ROLLBACK_LINE])
@@ -167,9 +136,7 @@ def test_first_fetch_succeeds_on_a_full_disk(new_device):
 
 @pytest.mark.parametrize("name", ["lock", "session", "policy", "server"])
 def test_file_that_cannot_be_opened_does_not_hide_a_stop(device, name):
-    path = device.state_directory / name
-    path.unlink()
-    path.symlink_to(name)
+    make_unopenable(device, name)
     device.world.commit_entry(create_rollout(0.0))
     assert not fetch_policy(device)["may_act"]
 
@@ -213,8 +180,7 @@ def test_submit_keeps_the_report_of_the_last_fetch(device):
     for fault, activity in [(2, 3), (0, 1)]:
         fetch_policy(device, "--fault", str(fault), "--activity", str(activity))
         assert device.submit_gradient(device.write_gradient(fault, device.world.version)).status == 0
-        (session,) = device.world.gateways[0].list_sessions()
-        assert (session.fault, session.report.activity) == (fault, activity)
+        assert device.gateway.get_report() == (fault, activity)
 
 
 def test_submit_keeps_a_fault_that_the_last_fetch_could_not_save(device):
@@ -222,64 +188,46 @@ def test_submit_keeps_a_fault_that_the_last_fetch_could_not_save(device):
     fetch_policy(device)
     fetch_policy(device, "--fault", "2", **limit_file_size(0))
     assert device.submit_gradient(device.write_gradient(0, device.world.version)).status == 0
-    (session,) = device.world.gateways[0].list_sessions()
-    assert session.fault == 2
+    assert device.gateway.get_report() == (2, 0)
 
 
 @pytest.mark.parametrize("fetch_count", [1, 3])
-@pytest.mark.parametrize("unwritten_names", [["report"], ["report", "session"]], ids=["0.6.0", "read_only"])
-def test_submit_does_not_repeat_an_outdated_report(device, unwritten_names, fetch_count):
+def test_submit_on_an_earlier_session_keeps_the_report(device, fetch_count):
     update_job(device.world, PROVISIONED)
     fetch_policy(device)
-    earlier_files = {name: (device.state_directory / name).read_bytes() for name in unwritten_names}
+    earlier_session = (device.state_directory / "session").read_bytes()
     for _ in range(fetch_count):
-        fetch_policy(device, "--fault", "2")
-    for name, content in earlier_files.items():
-        (device.state_directory / name).write_bytes(content)
+        fetch_policy(device, "--fault", "2", "--activity", "1")
+    (device.state_directory / "session").write_bytes(earlier_session)
     for seed in range(2):
         assert device.submit_gradient(device.write_gradient(seed, device.world.version)).status == 0
-        (session,) = device.world.gateways[0].list_sessions()
-        assert session.fault == 2
+        assert device.gateway.get_report() == (2, 1)
+    fetch_policy(device)
+    assert device.gateway.get_report() == (0, 0)
 
 
-def test_second_submit_after_a_fetch_records_the_stop_that_it_receives(device):
-    update_job(device.world, PROVISIONED)
-    for _ in range(2):
-        fetch_policy(device)
-    device.submit_gradient(device.write_gradient(0, device.world.version))
-    (session,) = device.world.gateways[0].list_sessions()
-    assert session.is_permitted
-    device.world.commit_entry(create_rollout(0.0))
-    device.submit_gradient(device.write_gradient(1, device.world.version))
-    assert not session.is_permitted
-
-
-def test_submit_without_activity_records_the_stop_that_it_receives(device):
-    update_job(device.world, PROVISIONED)
-    for _ in range(2):
-        fetch_policy(device)
-    (session,) = device.world.gateways[0].list_sessions()
-    assert session.is_permitted
-    device.world.commit_entry(create_rollout(0.0))
-    device.submit_gradient(device.write_gradient(0, device.world.version))
-    assert not session.is_permitted
-
-
-def test_submit_on_released_state_keeps_the_report(device):
+def test_submit_keeps_an_unsaved_fault_if_the_replay_refusal_is_lost(device):
     update_job(device.world, PROVISIONED)
     fetch_policy(device)
-    fetch_policy(device, "--fault", "2", "--activity", "1")
-    (device.state_directory / "report").unlink()  # release 0.6.0 saved none
+    make_unopenable(device, "lock")  # without the lock, a fetch writes no record
+    fetch_policy(device, "--fault", "2")
+    (device.state_directory / "lock").unlink()
+    device.gateway.steps = ["drop_last"]
     assert device.submit_gradient(device.write_gradient(0, device.world.version)).status == 0
-    (session,) = device.world.gateways[0].list_sessions()
-    assert (session.fault, session.report.activity) == (2, 1)
-    fetch_policy(device)
-    assert (session.fault, session.report.activity) == (0, 0)
+    assert device.gateway.get_report() == (2, 0)
+
+
+def test_program_follows_and_trains_with_a_gateway_of_release_0_7_0(new_device, monkeypatch):
+    refuse_sections(monkeypatch)
+    assert fetch_policy(new_device)["may_act"]
+    assert new_device.submit_gradient(new_device.write_gradient(0, 1)).status == 0
+    commit_command(new_device, "stop")
+    assert not fetch_policy(new_device)["may_act"]
 
 
 @pytest.mark.parametrize("is_terminated", [True, pytest.param(False, marks=pytest.mark.slow)])
-def test_fetch_reports_a_stop_although_it_cannot_complete(device, is_terminated):
-    roll_back_policy(device)
+def test_fetch_reports_a_stop_although_it_cannot_complete(large_device, is_terminated):
+    device = large_device
     device.gateway.steps = ["disconnect"]
     process = device.start_command("fetch", "--timeout-seconds", "7200")
     device.serve_until(lambda: not has_permission_file(device))

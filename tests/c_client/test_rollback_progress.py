@@ -5,29 +5,27 @@ import pytest
 from fleetgrad.agent.controller import Agent
 from fleetgrad.coordinator.rollout import create_rollout
 from tests.agent.harness import MemoryStore
-from tests.c_client.harness import CDevice, create_identity
-from tests.c_client.test_program import (
+from tests.c_client.harness import (
     ROLLBACK_LINE,
     create_gateway,
+    create_identity,
     fetch_policy,
-    has_permission_file,
+    limit_file_size,
     roll_back_policy,
     start_waiting_submit,
 )
 
 
 @pytest.fixture
-def device(sanitized_directory, tmp_path):
-    with CDevice(sanitized_directory / "fleetgrad-client", tmp_path, create_gateway()) as device:
-        device.world.commit_round()
-        assert fetch_policy(device)["may_act"]
-        roll_back_policy(device)
-        yield device
+def device(device):
+    roll_back_policy(device)
+    return device
 
 
 def fail_after_download(device):
     result = device.run_command("fetch", "--parameters", device.state_directory / "absent" / "parameters")
     assert (result.status, result.lines[-1]) == (1, ROLLBACK_LINE)
+    device.wait_for_daemon_exit()
 
 
 def fetch_with_one_reply(device, **process_options):
@@ -37,6 +35,7 @@ def fetch_with_one_reply(device, **process_options):
     device.serve_until(lambda: device.gateway.served_reply_count > initial_count)
     device.gateway.is_connected = False
     result = device.wait_for_result(process)
+    device.stop_daemon()
     device.discard_requests()
     device.gateway.is_connected = True
     return result.lines[-1]
@@ -46,11 +45,19 @@ def summarize_line(line):
     return line.get("version"), line["is_rolled_back"], line["may_act"]
 
 
-@pytest.mark.slow
-def test_repeated_fetch_needs_one_reply_after_a_timeout(device):
-    assert fetch_with_one_reply(device) == ROLLBACK_LINE
-    assert not has_permission_file(device)
-    assert summarize_line(fetch_with_one_reply(device)) == (2, True, True)
+@pytest.mark.parametrize("process_options", [{}, limit_file_size(0)], ids=["writable", "full_disk"])
+def test_fetch_gets_a_lease_from_the_reply_that_reports_the_rollback(device, process_options):
+    assert summarize_line(fetch_with_one_reply(device, **process_options)) == (2, True, True)
+
+
+def test_repeated_fetch_needs_one_reply_during_a_submit(device):
+    fail_after_download(device)
+    process = device.start_command("fetch", "--timeout-seconds", "8")
+    replies = device.take_replies()
+    start_waiting_submit(device, device.write_gradient(0, 2))
+    device.gateway.is_connected = False
+    device.send_replies(*replies)
+    assert device.wait_for_result(process).lines[-1]["may_act"]
 
 
 def test_repeated_fetch_needs_one_reply_after_an_error(device):

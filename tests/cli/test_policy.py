@@ -39,6 +39,13 @@ def test_evaluate_prints_every_controller_with_an_interval(file_options):
     assert all(estimate["low"] < estimate["value"] < estimate["high"] for estimate in estimates.values())
 
 
+@pytest.mark.slow
+def test_evaluate_prints_and_plots_the_predictive_baseline(file_options, tmp_path):
+    options = "--episodes", 10, "--predictive", "--plot", tmp_path / "report.svg"
+    assert "predictive" in run_command("evaluate", *file_options, *options).lower()
+    assert "predictive" in (tmp_path / "report.svg").read_text()
+
+
 def test_export_converts_weights_to_onnx(file_options, tmp_path):
     result = json.loads(run_command("export", tmp_path / "policy.onnx", *file_options, "--json"))
     metadata = onnxruntime.InferenceSession(result["path"]).get_modelmeta().custom_metadata_map

@@ -9,7 +9,7 @@ import threading
 import time
 
 from fleetgrad.config.replica import load_replica_config
-from fleetgrad.coordinator.entries import OperatorPause, decode_entry, hash_entry
+from fleetgrad.coordinator.entries import OperatorPause, RepositoryChange, decode_entry, hash_entry
 from fleetgrad.coordinator.state import apply_entry, create_entry
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
@@ -162,6 +162,17 @@ class StorageCluster(LocalCluster):
             members = self.list_members(name)
             assert sorted(member.name for member in members if not member.is_learner) == self.names
 
+    def assert_continues(self, entries):
+        """The log is exactly `entries`, and then those of this cluster's repository and server key."""
+        assert self.committed[:-2] == entries
+        body, key_change = (decode_entry(entry).body for entry in self.committed[-2:])
+        assert key_change.keys.current.digest == self.configs[self.names[0]].server_key_digest
+        assert isinstance(body, RepositoryChange)
+        assert (body.repository.url, body.previous_repository) == (
+            f"{self.layout.directory}-repository",
+            None,
+        )
+
     def copy_disk(self, name):
         """Copy a stopped replica's data directory aside."""
         data_path = self.configs[name].data_path
@@ -190,3 +201,10 @@ def overwrite_bytes(path, offset, content):
     with path.open("r+b") as file:
         file.seek(offset)
         file.write(content)
+
+
+def change_group_and_mode(directory):
+    """Do what the kubelet does for `fsGroup` at each mount of a volume."""
+    for path in [directory, *directory.rglob("*")]:
+        os.lchown(path, -1, path.lstat().st_gid)
+        path.chmod(path.stat().st_mode | (0o2770 if path.is_dir() else 0o660))

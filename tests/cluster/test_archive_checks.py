@@ -11,16 +11,24 @@ from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.entries import Device, Enrolment, Revocation
 from fleetgrad.coordinator.genesis import create_genesis_entry
-from fleetgrad.coordinator.rollback import create_restore
 from fleetgrad.coordinator.state import create_entry
-from fleetgrad.server.archiver.derived_tables import find_any_mismatch
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage.archive import Archive, DamagedArchiveError
 from fleetgrad.storage.archive_schema import AGENT_CHECKSUM
+from fleetgrad.storage.key_pages import KeyTable, decode_page, encode_page
+from tests.coordinator.harness import create_restore
+from tests.storage.logs import shorten_partitions
+
+
+@pytest.fixture(scope="module", autouse=True)
+def short_partitions():
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        shorten_partitions(monkeypatch)
+        yield
 
 
 @pytest.fixture(scope="module")
-def intact_path(tmp_path_factory):
+def intact_path(tmp_path_factory, short_partitions):
     path = tmp_path_factory.mktemp("archive") / "archive.sqlite"
     job = JobConfig(coordinator=CoordinatorConfig(max_version_lag=5, target_round_size=20))
     with contextlib.closing(Archive(path)) as archive:
@@ -38,43 +46,41 @@ def test_intact_archive_passes_also_after_a_restore(intact_path, tmp_path):
     verify_archive(intact_path)
     path = shutil.copyfile(intact_path, tmp_path / "archive.sqlite")
     with contextlib.closing(Archive(path)) as archive:
-        archive.append_entries([create_entry(archive.state, create_restore(archive, 1e9), 0.0)])
+        archive.append_entries([create_entry(archive.state, create_restore(archive, 2**42), 0.0)])
     verify_archive(path)
 
 
-class NarrowSum:
-    """SQLite's `sum`, with a limit that the fixture's rows reach as ten billion rows reach 2**63."""
-
-    total = 0
-
-    def step(self, value):
-        self.total += value
-        if self.total >= 2**36:
-            raise OverflowError
-
-    def finalize(self):
-        return self.total
-
-
-def test_sums_of_an_intact_archive_do_not_overflow(intact_path):
-    with contextlib.closing(Archive(intact_path, read_only=True)) as archive:
-        archive.connection.create_aggregate("sum", 1, NarrowSum)
-        assert find_any_mismatch(archive) == ""
+@pytest.mark.parametrize("table", ["decision_pages", "sequence_ranges"])
+def test_wrong_page_with_a_matching_checksum_is_detected(intact_path, tmp_path, table):
+    path = shutil.copyfile(intact_path, tmp_path / "archive.sqlite")
+    with contextlib.closing(Archive(path)) as archive:
+        pages = (
+            archive.decisions.pages._pages
+            if table == "decision_pages"
+            else archive.decisions.pages.range_pages
+        )
+        keys, values = decode_page(pages.read_record(0))
+        pages.write_record(0, encode_page(KeyTable(keys + 64, values)))
+    with pytest.raises(DamagedArchiveError, match=f"table={table} contradicts the entries"):
+        verify_archive(path)
 
 
 @pytest.mark.parametrize(
     ("statement", "is_complete"),
     [
-        ("UPDATE decisions SET sequence = sequence + 64 WHERE entry_index = 80", False),
-        ("UPDATE decisions SET entry_index = 82 WHERE entry_index = 81", False),
+        ("UPDATE entries SET data = substr(data, 1, 900) WHERE entry_index = 80", False),
+        ("UPDATE rounds SET entry_index = 82 WHERE entry_index = 81", False),
         ("UPDATE agents SET is_revoked = 0", False),
         ("UPDATE checkpoints SET data = substr(data, 1, 50) WHERE version = 64", False),
         ("DELETE FROM checkpoints WHERE version = 64", False),
         ("DELETE FROM state", False),
-        ("UPDATE decisions SET sequence = sequence + 64 WHERE entry_index = 10", True),
+        ("UPDATE decision_pages SET data = substr(data, 1, 50) WHERE id = 0", True),
         ("UPDATE agents SET public_key = zeroblob(32) WHERE agent_index = 9", True),
         ("UPDATE agents SET name = CAST(x'ff' AS TEXT) WHERE agent_index = 9", True),
-        ("INSERT INTO decisions VALUES (1, 1000, 10)", True),
+        ("DELETE FROM decision_pages WHERE id = 0", True),
+        ("DELETE FROM sequence_ranges WHERE id = 3", True),
+        ("DELETE FROM partitions WHERE id = 2", True),
+        ("DELETE FROM admin_entries WHERE id = 2", True),
         ("UPDATE versions SET entry_index = 9 WHERE version = 20", True),
         ("DELETE FROM rounds WHERE round_index = 20", True),
         ("DELETE FROM entries WHERE entry_index = 20", True),

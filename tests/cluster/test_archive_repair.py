@@ -36,18 +36,18 @@ def test_failure_of_every_verification_discards_no_archive_until_one_is_intact(c
     cluster.wait_for_trim()
     cluster.stop_replicas(A, B, C)
     for name in cluster.names:
-        change_archive(cluster, name, "INSERT INTO decisions VALUES (1, 1, 1)")
+        change_archive(cluster, name, "INSERT INTO versions VALUES (1000, 1)")
     cluster.start_replicas(A, B, C)
     for name in cluster.names:
         cluster.wait_for_report(
             name,
-            lambda r: list_repaired_names(cluster) or (r.archive and "table=decisions" in r.process_problem),
+            lambda r: list_repaired_names(cluster) or (r.archive and "table=versions" in r.process_problem),
         )
     assert list_repaired_names(cluster) == []
     cluster.assert_recovered()
 
     cluster.stop_replicas(A)
-    change_archive(cluster, A, "DELETE FROM decisions")
+    change_archive(cluster, A, "DELETE FROM versions WHERE version = 1000")
     cluster.start_replica(A)
     wait_until(lambda: list_repaired_names(cluster) == [B, C])
     cluster.assert_recovered()

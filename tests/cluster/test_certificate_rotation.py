@@ -120,7 +120,12 @@ def test_rotation_can_be_repeated_and_names_what_is_missing(tmp_path):
         finish_rotation("replica-3")
     finish_rotation("replica-0", "replica-1", "replica-2")
     assert old_authorities + read_authorities() == all_authorities
-    assert sorted(path.name for path in (directory / "authority").iterdir()) == ["administrator", "replica"]
+    assert sorted(path.name for path in (directory / "authority").iterdir()) == [
+        "administrator",
+        "recovery.key",
+        "replica",
+        "root.key",
+    ]
 
 
 REPLICA_NAMES = ["replica-0", "replica-1", "replica-2"]

@@ -60,7 +60,7 @@ def test_replica_directories_are_self_contained(layout, tmp_path):
 
 def test_keys_are_private_and_certificates_outlast_any_clock(layout):
     key_paths = list(layout.directory.rglob("*key*"))
-    assert len(key_paths) == 9
+    assert len(key_paths) == 11
     assert {stat.S_IMODE(path.stat().st_mode) for path in key_paths} == {0o600}
     for path in layout.directory.rglob(CERTIFICATE_FILE):
         certificate = x509.load_pem_x509_certificate(path.read_bytes())

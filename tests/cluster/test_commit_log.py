@@ -172,7 +172,7 @@ def test_candidate_suspects_a_stopped_leader_until_it_takes_over(cluster):
             candidate = stack.enter_context(LearnerElection(second))
             wait_until(lambda: candidate.leader_name == first.name)
         expected_urls = [first.address.format_url(port) for port in first.address.gateway_ports]
-        assert wait_until(candidate.list_suspected_gateway_urls) == expected_urls
+        assert wait_until(lambda: candidate.list_suspected_gateway_urls(None)) == expected_urls
         wait_until(lambda: candidate.is_leader and not candidate.is_leader_suspected)
 
 

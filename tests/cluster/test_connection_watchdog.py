@@ -9,10 +9,12 @@ from unittest.mock import AsyncMock
 import pytest
 
 from fleetgrad.server.supervisor import watchdog
-from fleetgrad.server.supervisor.etcd_member import EtcdMember
+from fleetgrad.server.supervisor.liveness import LivenessMonitor
 from fleetgrad.server.supervisor.reports import EtcdRole, ProcessReport, ReplicaReport, ReplicaState
 from fleetgrad.server.supervisor.tcp_reset import reset_connections_at_exit
 from fleetgrad.storage.etcd_client import EtcdError
+
+CONFIG = SimpleNamespace(election_timeout_ms=500, majority_count=2)
 
 
 @pytest.mark.parametrize(
@@ -56,14 +58,9 @@ def test_member_that_returns_to_a_leader_restarts_sooner(
 
 @pytest.mark.parametrize(("state", "expected"), [(ReplicaState.NO_QUORUM, True), (ReplicaState.READY, False)])
 def test_member_that_hears_its_leader_again_stays_blocked_until_it_can_write(state, expected):
-    member = SimpleNamespace(
-        report=SimpleNamespace(state=state, peer_response_seconds={}),
-        _connection_watchdog=watchdog.ConnectionWatchdog(2, 3.0),
-        _config=SimpleNamespace(election_timeout_ms=500, majority_count=2),
-        _etcd=SimpleNamespace(confirm_revision=AsyncMock(side_effect=EtcdError("no quorum"))),
-    )
-    status = SimpleNamespace(leader=1, is_learner=False)
-    assert asyncio.run(EtcdMember._is_blocked(member, status)) == expected
+    etcd = SimpleNamespace(confirm_revision=AsyncMock(side_effect=EtcdError("no quorum")))
+    report, status = ReplicaReport("a", None, state=state), SimpleNamespace(leader=1, is_learner=False)
+    assert asyncio.run(LivenessMonitor(CONFIG, None, etcd)._is_blocked(report, status)) == expected
 
 
 @pytest.mark.parametrize(
@@ -88,17 +85,15 @@ def test_member_is_restarted_after_a_partition_only_if_it_cannot_commit(
         while clock.now < 300:
             clock.now += 1
             peers = [] if 10 <= clock.now < 40 else [peer]
-            if await EtcdMember._needs_new_connections(member, clock.now > 10, peers):
+            if await monitor._needs_new_connections(
+                ReplicaReport("a", None, etcd_role=role), peers, clock.now > 10
+            ):
                 return clock.now
         return None
 
     clock = SimpleNamespace(now=0)
     monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: clock.now))
-    member = SimpleNamespace(
-        report=SimpleNamespace(etcd_role=role),
-        _connection_watchdog=watchdog.ConnectionWatchdog(2, 3.0),
-        _etcd=SimpleNamespace(confirm_revision=confirm_revision),
-    )
+    monitor = LivenessMonitor(CONFIG, None, SimpleNamespace(confirm_revision=confirm_revision))
     assert asyncio.run(find_restart_time()) == expected_restart_time
 
 

@@ -14,16 +14,16 @@ from fleetgrad.deployment.backup import create_backup
 from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.deployment.provisioning import Provisioner
-from fleetgrad.deployment.restore import restore_backup
+from fleetgrad.deployment.restore import RestoreRequest, restore_backup
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server import tls
 from fleetgrad.server.admin.api import ADMIN_PATH
 from fleetgrad.server.admin.documents import ServerKey
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
-from fleetgrad.server.connections import create_document_response, create_session, serve_routes
+from fleetgrad.server.connections import create_document_response, serve_routes
 from fleetgrad.server.supervisor.data_directory import prepare_data_directory
 from fleetgrad.server.supervisor.markers import Marker
-from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
+from fleetgrad.server.supervisor.reports import ReplicaReport
 from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
 from tests.cluster.harness import convert_to_earlier_release, copy_survivor, load_config, wait_until
 from tests.server.harness import JOB
@@ -46,7 +46,7 @@ def directory(tmp_path):
 def assert_restore_is_refused(backup_directory, **options):
     restored = backup_directory.with_name("restored")
     with pytest.raises(InputError, match=r"server key in \S+ is damaged"):
-        restore_backup(backup_directory, restored, plan_addresses(), **options)
+        restore_backup(backup_directory, RestoreRequest(restored), **options)
     assert not restored.exists()
 
 
@@ -67,7 +67,9 @@ def test_endpoints_file_exposes_the_key_of_an_earlier_release(directory):
     shutil.copy(directory / "endpoints.json", survivor)
     assert_restore_is_refused(survivor)
     flip_key_bit(survivor)
-    restore_backup(survivor, directory.with_name("restored"), load_config(directory).replicas)
+    restore_backup(
+        survivor, RestoreRequest(directory.with_name("restored"), addresses=load_config(directory).replicas)
+    )
     assert load_endpoints(directory.with_name("restored")) == load_endpoints(directory)
 
 
@@ -76,7 +78,8 @@ def test_keys_of_replicas_of_an_earlier_release_are_compared(directory, monkeypa
     convert_to_earlier_release(directory)
     config = load_config(directory)
     public_keys = dict.fromkeys([A, B, C], bytes.fromhex(load_endpoints(directory).server_public_key))
-    peers = [ReplicaReport(name, Marker(), etcd_role=EtcdRole.FOLLOWER) for name in (B, C)]
+    digest = tls.hash_server_key(tls.load_server_private_key(config))
+    peers = [ReplicaReport(name, Marker(), server_key_digest=digest) for name in (B, C)]
 
     def serve_key(replica):
         async def handle_request(_):
@@ -89,13 +92,12 @@ def test_keys_of_replicas_of_an_earlier_release_are_compared(directory, monkeypa
         async with contextlib.AsyncExitStack() as stack:
             for replica in config.replicas:
                 await stack.enter_async_context(serve_key(replica))
-            session = await stack.enter_async_context(create_session(config))
-            assert await ServerKeyCheck(config, session, False).find_fault(peers) == ""
+            assert ServerKeyCheck(config, False).find_fault(peers) == ""
             flip_key_bit(config.credentials_path)
             with pytest.raises(InputError, match="is damaged"):  # as in a child that restarts
                 tls.load_server_private_key(config)
             del os.environ[tls.SERVER_KEY_DIGEST_VARIABLE]
-            assert "differs from that of" in await ServerKeyCheck(config, session, False).find_fault(peers)
+            assert "differs from that of" in ServerKeyCheck(config, False).find_fault(peers)
             public_keys[A] = bytes(32)
             for use_key in (Provisioner, create_backup):
                 with pytest.raises(FleetgradError, match="a replica's server key is damaged"):
@@ -129,7 +131,6 @@ def test_replica_with_a_damaged_key_serves_only_after_its_repair(directory, has_
     (directory / "endpoints.json").unlink()
     flip_key_bit(backup_directory)
     assert_restore_is_refused(backup_directory)
-    report = restore_backup(
-        backup_directory, directory.with_name("restored"), admin.replicas, replaces_server_key=True
-    )
-    assert report.receipt_count == 1
+    request = RestoreRequest(directory.with_name("restored"), replaces_server_key=True)
+    report = restore_backup(backup_directory, request)
+    assert f"every change after {report.backup_time} is missing" in report.warning

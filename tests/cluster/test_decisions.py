@@ -1,6 +1,7 @@
 """The recovery rules, markers and trimming rule, without processes."""
 
 import shutil
+import time
 
 import pytest
 from hypothesis import given, settings
@@ -11,11 +12,13 @@ from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.deployment.addresses import assign_addresses
 from fleetgrad.server.archiver.client import ArchiveStatus
 from fleetgrad.server.archiver.maintenance import compute_trim_index
+from fleetgrad.server.supervisor import markers
 from fleetgrad.server.supervisor.markers import Marker, MarkerStore, RaftProgress
 from fleetgrad.server.supervisor.recovery import Action, decide_start
 from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole, ReplicaReport
 from fleetgrad.server.supervisor.verification import classify_database
 from fleetgrad.storage.etcd_wal import LogPosition
+from tests.cluster.harness import change_group_and_mode
 
 ARCHIVE = ArchiveStatus(head_index=100, head_hash=b"hash", trim_index=50)
 
@@ -176,3 +179,37 @@ def test_marker_survives_a_restart_and_a_rename_but_not_a_copy(tmp_path, subdire
     marker_path = config.data_path / "marker.json"
     marker_path.write_text(marker_path.read_text().replace('"commit_index":7', '"commit_index":9'))
     assert MarkerStore(config).load_marker().progress == {}
+
+
+def test_marker_survives_a_change_of_group_and_mode_but_not_an_overwrite_with_an_earlier_copy(tmp_path):
+    replicas = tuple(assign_addresses(["a", "b", "c"], 7400, 1))
+    config = ReplicaConfig("replica-0", "0.0.0.0", 1, replicas, str(tmp_path / "data"))
+    store, marker = MarkerStore(config), Marker()
+    store.save_marker(marker)
+    if not markers._read_identity(config.marker_path):
+        pytest.skip("the file system has no birth times")
+    for save_count in (1, 2):
+        shutil.copytree(config.data_path, tmp_path / "copy", dirs_exist_ok=True)
+        for _ in range(save_count):
+            time.sleep(0.02)  # longer than a tick of the file system's clock
+            store.save_marker(marker)
+        time.sleep(0.02)
+        change_group_and_mode(config.data_path)
+        assert store.load_marker() == marker
+        shutil.copytree(tmp_path / "copy", config.data_path, dirs_exist_ok=True)
+        assert store.load_marker().defect == "the etcd directory was copied or replaced"
+        store.save_marker(marker)
+
+
+@pytest.mark.parametrize(
+    ("progress", "expected"), [({}, Action.RESUME), ({"d": RaftProgress(2, 9)}, Action.WAIT)]
+)
+def test_reinstatement_waits_for_a_joining_replica_only_if_it_has_run(progress, expected):
+    own, *peers = (create_report(name, defect="copied", progress=progress) for name in "abc")
+    assert decide_start(own, peers, 4, ["d"]).action is expected
+
+
+def test_joining_replica_does_not_count_towards_the_majority_that_must_answer():
+    own, peer, joining = (create_report(name) for name in "abd")
+    assert decide_start(own, [joining], 4, ["d"]).action is Action.WAIT
+    assert decide_start(own, [peer], 4, ["d"]).action is Action.RESUME

@@ -6,12 +6,12 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
-from fleetgrad.coordinator.entries import OperatorPause
-from fleetgrad.coordinator.rollback import RESTORE_REASON, create_rollback
+from fleetgrad.coordinator.entries import RESTORE_REASON, OperatorPause, RestoreKind
+from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.deployment.addresses import plan_addresses
 from fleetgrad.deployment.creation import create_cluster
-from fleetgrad.deployment.restore import restore_backup
+from fleetgrad.deployment.restore import RestoreRequest, restore_backup
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.supervisor import data_directory
 from fleetgrad.server.supervisor.data_directory import prepare_data_directory
@@ -30,9 +30,9 @@ from tests.server.harness import JOB
 A, B, C = NAMES = [f"replica-{index}" for index in range(3)]
 
 
-def restore_from_replica(config, directory):
+def restore_from_replica(config, directory, kind=RestoreKind.TEST):
     backup_directory = copy_survivor(config, directory.with_name("backup"))
-    restore_backup(backup_directory, directory, config.replicas, allows_running_original=True)
+    restore_backup(backup_directory, RestoreRequest(directory, kind, config.replicas))
 
 
 def copy_replica(root, name=A):
@@ -53,9 +53,11 @@ def old_files(request, tmp_path):
         convert_to_earlier_release(tmp_path / "running")
     config = load_config(tmp_path / "running")
     prepare_data_directory(config)
-    restore_from_replica(config, tmp_path / "restored")
+    restore_from_replica(config, tmp_path / "restored", RestoreKind.TAKEOVER)
     MarkerStore(config).save_marker(Marker())
-    config.device_reports_path.write_bytes(b"reports")
+    config.devices_path.mkdir(exist_ok=True)
+    for path in (config.data_path / "device-reports", config.devices_path / "checkpoint"):
+        path.write_bytes(b"reports")
     with contextlib.closing(Archive(config.archive_path)) as archive:
         for _ in range(5):
             archive.append_entries([create_entry(archive.state, OperatorPause("later"), 0.0)])

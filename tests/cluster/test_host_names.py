@@ -9,7 +9,7 @@ from fleetgrad.deployment.addresses import assign_addresses
 from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.supervisor.membership import format_peer_url
+from fleetgrad.server.supervisor.reconciler import format_peer_url
 from tests.cluster.harness import StorageCluster
 from tests.cluster.private_network import run_in_private_network, set_host_addresses
 from tests.server.harness import JOB

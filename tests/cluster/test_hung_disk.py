@@ -10,13 +10,13 @@ from msgspec.structs import replace
 from fleetgrad.server.supervisor import watchdog
 from fleetgrad.server.supervisor.log_file import get_log_path
 from fleetgrad.server.supervisor.markers import MarkerStore
-from fleetgrad.server.supervisor.membership import Rejoiner, format_peer_url
+from fleetgrad.server.supervisor.reconciler import format_peer_url
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
 from fleetgrad.storage.etcd_client import EtcdError
 from fleetgrad.storage.etcd_wal import LogPosition
-from tests.cluster.harness import wait_until
+from tests.cluster.harness import StorageCluster, wait_until
 from tests.cluster.sync_delay import delay_syncs
-from tests.cluster.test_membership import A, B, C, D, E
+from tests.cluster.test_membership import A, B, C, D, E, reconcile_members
 
 HANG_SECONDS = 900
 
@@ -152,7 +152,7 @@ def test_intact_member_resumes_after_an_interrupted_rejoin_has_retired_its_ident
     move_leadership(cluster, A)
     member_id = cluster.get_member_id(B)
     cluster.kill_replicas(B)
-    cluster.call_log(A, lambda log: Rejoiner(cluster.configs[B]).add_new_identity(log.etcd, [A, C], []))
+    cluster.call_log(A, lambda log: reconcile_members(log.etcd, cluster.configs[B]))
     with delay_syncs([cluster.list_processes(C)["etcd"].pid], HANG_SECONDS):
         cluster.start_replica(B)
         cluster.commit_entries(5, [B])
@@ -192,7 +192,7 @@ def test_non_voter_of_a_replica_whose_disk_hangs_is_removed_for_another_rejoin(f
     marker_store.save_marker(replace(marker_store.load_marker(), defect="etcd's database is damaged"))
     with hang_disk(cluster, E):
         cluster.commit_entries(5, [A])
-        cluster.call_log(A, lambda log: Rejoiner(cluster.configs[E]).add_new_identity(log.etcd, [], []))
+        cluster.call_log(A, lambda log: reconcile_members(log.etcd, cluster.configs[E]))
         cluster.start_replica(D)
         cluster.wait_until_ready([D], 60)
         cluster.commit_entries(5, [D])
@@ -204,7 +204,6 @@ def test_non_voter_of_a_replica_whose_disk_hangs_is_removed_for_another_rejoin(f
 
 @pytest.mark.cluster
 @pytest.mark.fault
-@pytest.mark.xfail(strict=False, reason="ledger-1: etcd takes its ID from that list, if it arrives in time")
 def test_empty_disk_rejoins_while_the_first_peer_serves_an_outdated_member_list(five_replicas):
     cluster = five_replicas
     peer_urls = {name: format_peer_url(config.address) for name, config in cluster.configs.items()}
@@ -222,3 +221,18 @@ def test_empty_disk_rejoins_while_the_first_peer_serves_an_outdated_member_list(
         assert old_member_id not in [member.id for member in members]
         assert {member.name: member.peer_urls[0] for member in members} == peer_urls
     cluster.assert_recovered()
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_cluster_commits_if_a_disk_hangs_during_the_rejoin_of_an_intact_member(tmp_path):
+    with StorageCluster(tmp_path / "cluster") as cluster:
+        prepare_repeated_failure(cluster, B)
+        move_leadership(cluster, A)
+        cluster.signal_process(B, "etcd", signal.SIGABRT)
+        wait_until(lambda: "action=rejoin" in get_log_path(cluster.config_paths[B]).read_text())
+        cluster.signal_process(B, "etcd", signal.SIGSTOP)  # It delays the promotion until the disk hangs.
+        with delay_syncs([cluster.list_processes(C)["etcd"].pid], HANG_SECONDS):
+            cluster.signal_process(B, "etcd", signal.SIGCONT)
+            cluster.commit_entries(5, [A, B], timeout_seconds=25)
+        cluster.assert_recovered()

@@ -9,10 +9,10 @@ import types
 import psutil
 import pytest
 
-from fleetgrad.server.supervisor import membership
+from fleetgrad.errors import FleetgradError
 from fleetgrad.storage.etcd_client import EtcdError
 from tests.cluster.harness import wait_until
-from tests.cluster.test_membership import A, B, C, CrashError, D, E, EtcdMembership
+from tests.cluster.test_membership import A, B, C, CrashError, D, E, EtcdMembership, reconcile_members
 
 PAUSE_HOOK = """
 import os, signal
@@ -64,12 +64,10 @@ class SupervisorModel:
 
     async def _rejoin_replica(self, client, config):
         while True:
-            with contextlib.suppress(EtcdError):
-                await membership.Rejoiner(config).add_new_identity(client, [], [])
-                member_id = max(self._etcd.members)
+            with contextlib.suppress(FleetgradError):
+                member_id, _ = await reconcile_members(client, config)
                 self._etcd.members[member_id].name = config.name
-                while not await membership.adopt_identity(client, config, member_id):
-                    pass
+                await reconcile_members(client, config, member_id)
                 return member_id
 
     def run_step(self):

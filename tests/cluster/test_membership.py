@@ -17,9 +17,11 @@ from fleetgrad.deployment.addresses import assign_addresses
 from fleetgrad.deployment.creation import move_replica
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
-from fleetgrad.server.supervisor import membership, tcp_reset
-from fleetgrad.server.supervisor.markers import MarkerStore
-from fleetgrad.storage.etcd_client import EtcdError, MemberRecord
+from fleetgrad.server.archiver.client import ArchiveStatus
+from fleetgrad.server.supervisor import membership, reconciler, tcp_reset
+from fleetgrad.server.supervisor.markers import Marker, MarkerStore
+from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
+from fleetgrad.storage.etcd_client import EtcdError, MemberIdentity, MemberRecord
 from tests.cluster.harness import wait_until
 
 A, B, C, D, E = (f"replica-{index}" for index in range(5))
@@ -29,6 +31,10 @@ class CrashError(Exception):
     pass
 
 
+def reconcile_members(etcd, config, own_id=None, is_adopted=False):
+    return membership.MemberReconciler().reconcile_members(etcd, config, [], own_id, is_adopted)
+
+
 class EtcdMembership:
     """Holds the members in memory, and ends its caller after `remaining_change_count` changes."""
 
@@ -36,7 +42,7 @@ class EtcdMembership:
         replicas = tuple(assign_addresses(list("abcde")[:replica_count], 7400, 1))
         self.configs = {r.name: ReplicaConfig(r.name, "0.0.0.0", 1, replicas) for r in replicas}
         self.members = {
-            index: MemberRecord(index, [membership.format_peer_url(replica)], replica.name)
+            index: MemberRecord(index, [reconciler.format_peer_url(replica)], replica.name)
             for index, replica in enumerate(replicas)
         }
         self.voter_counts, self.remaining_change_count = set(), -1
@@ -75,7 +81,7 @@ class EtcdMembership:
         member_id = next(self._new_ids)
         self.members[member_id] = MemberRecord(member_id, [peer_url], is_learner=True)
         self._record_change()
-        return await self.list_members()
+        return MemberIdentity(member_id, 1)
 
     async def promote_learner(self, member_id):
         self.members[member_id].is_learner = False
@@ -93,11 +99,9 @@ class EtcdMembership:
     async def rejoin_replica(self, name, change_count=-1):
         self.remaining_change_count = change_count
         with contextlib.suppress(CrashError):
-            await membership.Rejoiner(self.configs[name]).add_new_identity(self, [], [])
-            member_id = max(self.members)
+            member_id, _ = await reconcile_members(self, self.configs[name])
             self.members[member_id].name = name
-            while not await membership.adopt_identity(self, self.configs[name], member_id):
-                pass
+            await reconcile_members(self, self.configs[name], member_id)
 
 
 @settings(max_examples=200, deadline=None, derandomize=True)
@@ -113,13 +117,13 @@ def test_crashes_at_any_steps_of_rejoins_keep_the_quorum_size(replica_count, cra
     assert sorted(member.name for member in etcd.members.values()) == list(etcd.configs)
 
 
-def test_peer_removes_the_sixth_voter_that_an_earlier_release_left():
+def test_leader_removes_a_retired_voter_once_its_successor_votes():
     etcd = EtcdMembership(5)
     asyncio.run(etcd.rejoin_replica(E, 2))
-    asyncio.run(membership.remove_replaced_voter(etcd, etcd.configs[A]))
+    asyncio.run(reconcile_members(etcd, etcd.configs[A], 0, is_adopted=True))
     assert list(etcd.members) == [0, 1, 2, 3, 4, 5]
     asyncio.run(etcd.promote_learner(5))
-    asyncio.run(membership.remove_replaced_voter(etcd, etcd.configs[A]))
+    asyncio.run(reconcile_members(etcd, etcd.configs[A], 0, is_adopted=True))
     assert list(etcd.members) == [0, 1, 2, 3, 5]
 
 
@@ -131,19 +135,20 @@ def test_rejoin_keeps_a_peer_for_which_a_copy_published_this_name():
     assert (list(etcd.members), etcd.members[1]) == ([0, 1, 3], expected_member)
 
 
-def test_only_a_stalled_rejoin_loses_its_turn(monkeypatch):
-    etcd = EtcdMembership(5)
+def test_only_a_stalled_rejoin_loses_its_turn():
+    etcd, clock = EtcdMembership(5), SimpleNamespace(now=0)
     asyncio.run(etcd.rejoin_replica(D, 2))
-    rejoiner = membership.Rejoiner(etcd.configs[E])
+    member_reconciler = membership.MemberReconciler(lambda: clock.now)
 
-    def add_identity(now, stalled_names):
-        monkeypatch.setattr(membership, "time", SimpleNamespace(monotonic=lambda: now))
-        return asyncio.run(rejoiner.add_new_identity(etcd, [A, B, C, D], stalled_names))
+    def add_identity(now, role):
+        clock.now, report = now, ReplicaReport(D, Marker(), None, ArchiveStatus(1, b"", 0), role)
+        return asyncio.run(member_reconciler.reconcile_members(etcd, etcd.configs[E], [report]))
 
-    for now, stalled_names in ((0, [D]), (100, []), (109, [D])):
+    for now, role in ((0, EtcdRole.STOPPED), (100, EtcdRole.NON_VOTER), (109, EtcdRole.STOPPED)):
         with pytest.raises(FleetgradError, match="another replica is rejoining"):
-            add_identity(now, stalled_names)
-    assert E in add_identity(111, [D])
+            add_identity(now, role)
+    member_id, _ = add_identity(111, EtcdRole.STOPPED)
+    assert etcd.members[member_id].peer_urls == [reconciler.format_peer_url(etcd.configs[E].address)]
 
 
 @pytest.mark.cluster
@@ -243,7 +248,7 @@ def test_rejoin_at_an_address_that_a_peer_has_left_keeps_that_peer():
     etcd.configs = {name: replace(config, replicas=replicas) for name, config in etcd.configs.items()}
     asyncio.run(etcd.rejoin_replica(C))
     urls = {member.id: member.peer_urls[0] for member in etcd.members.values()}
-    assert urls == dict(zip([0, 1, 3], map(membership.format_peer_url, replicas), strict=True))
+    assert urls == dict(zip([0, 1, 3], map(reconciler.format_peer_url, replicas), strict=True))
 
 
 @pytest.mark.cluster
@@ -259,22 +264,11 @@ def test_replicas_that_exchange_addresses_keep_their_members(cluster):
     assert [cluster.get_member_id(name) for name in cluster.names] == member_ids
 
 
-def test_delayed_removal_of_an_evicted_rejoin_removes_no_further_voter():
-    etcd = EtcdMembership(5)
-    asyncio.run(etcd.rejoin_replica(D, 2))
-    for change_count in itertools.count(1):  # until its retired voter is gone
-        asyncio.run(etcd.rejoin_replica(E, change_count))
-        if 4 not in etcd.members:
-            break
-    etcd.members.pop(3, None)  # the request that replica-3 sent before its eviction
-    assert sum(not member.is_learner for member in etcd.members.values()) >= 4
-
-
 def test_reinstated_member_removes_the_non_voter_of_its_abandoned_rejoin():
     etcd = EtcdMembership(3)
     expected_members = asyncio.run(etcd.list_members())
     asyncio.run(etcd.rejoin_replica(C, 2))
-    assert any(asyncio.run(membership.adopt_identity(etcd, etcd.configs[C], 2)) for _ in range(5))
+    asyncio.run(reconcile_members(etcd, etcd.configs[C], 2))
     assert list(etcd.members.values()) == expected_members
 
 
@@ -283,11 +277,10 @@ def test_reinstated_member_removes_the_non_voter_of_its_abandoned_rejoin():
 def test_abandoned_rejoin_leaves_no_additional_member(cluster):
     cluster.stop_replicas(C)
     cluster.commit_entries(1, [A])
-    rejoiner = membership.Rejoiner(cluster.configs[C])
 
     def add_identity():
         with contextlib.suppress(EtcdError):
-            return cluster.call_log(A, lambda log: rejoiner.add_new_identity(log.etcd, [], []))
+            return cluster.call_log(A, lambda log: reconcile_members(log.etcd, cluster.configs[C]))
 
     wait_until(add_identity)
     cluster.start_replica(C)
@@ -309,28 +302,3 @@ def test_supervisor_retransmits_no_request_to_etcd_after_its_timeout(cluster):
         return timeouts_ms
 
     assert wait_until(read_timeouts_ms) == {2000}
-
-
-@pytest.mark.cluster
-@pytest.mark.fault
-def test_three_voters_of_five_replicas_commit_nothing_until_a_rejoin(five_replicas):
-    cluster = five_replicas
-    removed_ids = {cluster.get_member_id(name) for name in (D, E)}
-    cluster.kill_replicas(D, E)
-
-    def remove_members():
-        member_ids = removed_ids & {member.id for member in cluster.list_members(A)}
-        if member_ids:
-            with contextlib.suppress(EtcdError):
-                cluster.call_log(A, lambda log: log.etcd.remove_member(min(member_ids)))
-        return not member_ids
-
-    wait_until(remove_members)
-    wait_until(lambda: not any(cluster.configs[name].etcd_gate_path.exists() for name in (A, B, C)))
-    for name in (A, B, C):
-        cluster.wait_for_report(name, lambda report: "voter_count=3" in report.detail)
-        with pytest.raises(EtcdError):
-            cluster.call_log(name, lambda log: log.confirm_head())
-    cluster.wipe_disk(E)
-    cluster.start_replicas(D, E)
-    cluster.assert_recovered()

@@ -22,7 +22,7 @@ from fleetgrad.deployment.launcher import get_log_path
 from fleetgrad.server.connections import create_session
 from fleetgrad.server.supervisor.etcd_command import build_etcd_command
 from fleetgrad.server.supervisor.markers import MarkerStore
-from fleetgrad.server.supervisor.membership import format_peer_url
+from fleetgrad.server.supervisor.reconciler import format_peer_url
 from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import NoQuorumError
@@ -376,7 +376,7 @@ def test_losing_a_majority_of_disks_needs_a_restore(cluster, tmp_path):
     cluster.start_replicas(B, C)
     assert_waits_without_voting(cluster, B, "restore the cluster from an archive")
     with StorageCluster(tmp_path / "restored", cluster.configs[A].archive_path) as restored:
-        assert restored.committed == cluster.committed
+        restored.assert_continues(cluster.committed)
         restored.assert_recovered()
 
 

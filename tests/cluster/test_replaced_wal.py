@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import errno
 import shutil
+import signal
 
 import pytest
 
 from fleetgrad.server.supervisor.reports import EtcdRole
 from fleetgrad.storage.etcd_wal import WalReader
-from tests.cluster.harness import wait_until
+from tests.cluster.harness import StorageCluster, wait_until
 from tests.cluster.test_etcd_wal import (
     create_entry,
     create_state,
@@ -88,9 +89,9 @@ def test_replacement_is_completed_only_if_it_is_a_prefix(tmp_path, copied_term, 
 def create_replica_with_wal(monkeypatch, data_path):
     replica = MockReplica(monkeypatch, data_path)
     write_segment(data_path / "etcd", 0, encode_segment(create_entry(2, 10), create_state(2, 10)))
-    monkeypatch.setattr("fleetgrad.server.supervisor.etcd_member.WalReader", WalReader)
-    replica.member._wal = WalReader(data_path / "etcd")
-    replica.member._wal.read_position()
+    monkeypatch.setattr("fleetgrad.server.supervisor.member_disk.WalReader", WalReader)
+    replica.member._disk.wal = WalReader(data_path / "etcd")
+    replica.member._disk.wal.read_position()
     return replica
 
 
@@ -103,7 +104,7 @@ def test_member_stops_if_the_replacement_of_its_segment_cannot_be_read(monkeypat
         replica.run_steps(1)
     replica.process.stop.assert_called_once()
     assert "was replaced" in replica.member.report.marker.defect
-    assert "was replaced" in replica.member._markers.load_marker().defect
+    assert "was replaced" in replica.member._disk._store.load_marker().defect
 
 
 def test_unlistable_wal_of_a_stopped_member_is_a_defect_only_if_it_can_recover(monkeypatch, tmp_path):
@@ -155,4 +156,25 @@ def test_replaced_wal_is_recorded_if_the_supervisor_ends_while_etcd_stops(monkey
     with contextlib.suppress(asyncio.CancelledError):
         replica.run_steps(1)
     replica.process.stop.assert_called_once()
-    assert replica.member._markers.load_marker().defect
+    assert replica.member._disk._store.load_marker().defect
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_wal_that_is_replaced_just_before_a_power_failure_does_not_vote(tmp_path):
+    with StorageCluster(tmp_path / "cluster") as cluster:
+        cluster.assert_recovered()
+        cluster.kill_replicas(C)
+        cluster.commit_entries(1, [A])
+        cluster.signal_process(B, "supervisor", signal.SIGSTOP)  # It extends the interval between two polls.
+        segment_path = max(cluster.configs[B].etcd_path.glob("member/wal/*.wal"))
+        shutil.copy(segment_path, tmp_path / "copy").replace(segment_path)
+        cluster.commit_entries(5, [A])
+        cluster.kill_replicas(A, B)
+        complete, copied = (WalReader(cluster.configs[name].etcd_path).read_position() for name in (A, B))
+        assert copied.last_entry[1] < complete.commit_index
+        cluster.start_replicas(B, C)
+        report = cluster.wait_for_report(B, lambda r: r.marker.defect or r.processes["etcd"].start_count)
+        assert not report.processes["etcd"].start_count
+        cluster.start_replicas(A)
+        cluster.assert_recovered()

@@ -16,26 +16,31 @@ from tests.server.harness import JOB, enrol_wire_device, run_command
 
 @pytest.mark.cluster
 @pytest.mark.slow
-def test_lost_decision_is_not_answered_as_unknown_and_is_repaired(tmp_path):
+@pytest.mark.parametrize("first_reader", ["backup", "gateway"])
+def test_lost_decision_is_not_answered_as_unknown_and_is_repaired(tmp_path, first_reader):
     with LocalCluster(tmp_path / "cluster", JOB) as cluster:
         directory, config = cluster.layout.directory, cluster.configs["replica-0"]
         device = enrol_wire_device(AdminClient(directory), "device")
         submission = device.create_submission(0)
-        outcome = device.wait_for_outcome(submission)
-        assert device.query_outcome(config.address, submission) == outcome
-        # A gateway answers from the manifest that it used last. Another one makes it read the table again.
+        # A gateway caches the manifests that it has answered from, so replica-0 must not answer this one yet.
+        outcome = device.wait_for_outcome(submission, [cluster.configs["replica-1"].address])
         later_submission = device.create_submission(outcome.value)
         later_outcome = device.wait_for_outcome(later_submission)
         assert device.query_outcome(config.address, later_submission) == later_outcome
-        # A stopped learner cannot notice the damage before the backup does.
+        # A stopped learner cannot notice the damage before `first_reader` does.
         cluster.signal_process("replica-0", "learner", signal.SIGSTOP)
         with contextlib.closing(sqlite3.connect(config.archive_path, 60)) as connection, connection:
-            assert connection.execute("DELETE FROM decisions").rowcount == 2
+            statement = "DELETE FROM entries WHERE entry_index IN (SELECT entry_index FROM versions)"
+            assert connection.execute(statement).rowcount == 2
 
-        run_command(directory, "backup", "create", tmp_path / "backup")  # tries replica-0 first
-        verify_archive(tmp_path / "backup" / "archive.sqlite")
+        if first_reader == "backup":
+            run_command(directory, "backup", "create", tmp_path / "backup")  # tries replica-0 first
+            verify_archive(tmp_path / "backup" / "archive.sqlite")
 
         query = Query(submission.sequence, submission.compute_digest())
-        assert not isinstance(device.send_request(config.address, queries=(query,)), Reply)
+        reply = device.send_request(config.address, queries=(query,))
+        # The first reader starts the repair, which can end before this request.
+        is_repair_started = any(config.data_path.glob("damaged-archive-*"))
+        assert not isinstance(reply, Reply) or (is_repair_started and list(reply.outcomes) == [outcome])
         wait_until(lambda: list(config.data_path.glob("damaged-archive-*")))
         assert device.query_outcome(config.address, submission) == outcome

@@ -10,7 +10,7 @@ from fleetgrad.deployment.addresses import plan_addresses, reserve_local_ports
 from fleetgrad.deployment.backup import SOURCE_FILE, BackupSource
 from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.deployment.credentials import begin_rotation, finish_rotation
-from fleetgrad.deployment.restore import restore_backup
+from fleetgrad.deployment.restore import RestoreRequest, restore_backup
 from fleetgrad.errors import InputError
 from fleetgrad.server.connections import serve_internal_routes
 from fleetgrad.server.supervisor.data_directory import prepare_data_directory
@@ -36,10 +36,10 @@ def test_restore_is_refused_until_the_original_stops(tmp_path, evidence):
                 finish_rotation(ClusterLayout(directory), [replica.name for replica in config.replicas])
 
         def restore_survivor():
+            addresses = plan_addresses(base_port=old_port if evidence == "hosts" else new_port)
             return restore_backup(
                 survivor,
-                tmp_path / "restored",
-                plan_addresses(base_port=old_port if evidence == "hosts" else new_port),
+                RestoreRequest(tmp_path / "restored", addresses=tuple(addresses)),
                 receipts_directories=[directory / "administrator"] if evidence == "receipts" else [],
             )
 

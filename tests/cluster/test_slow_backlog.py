@@ -1,18 +1,13 @@
 """A replica that receives its backlog over a link of limited bandwidth keeps its etcd running."""
 
-import asyncio
 import subprocess
 from types import SimpleNamespace
-from unittest.mock import AsyncMock, Mock
 
 import psutil
 import pytest
 
-from fleetgrad.server.supervisor import etcd_member, watchdog
-from fleetgrad.server.supervisor.markers import Marker
+from fleetgrad.server.supervisor import watchdog
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
-from fleetgrad.storage.etcd_client import MemberStatus, ResponseHeader
-from fleetgrad.storage.etcd_wal import LogPosition
 from tests.cluster.harness import StorageCluster, wait_until
 from tests.cluster.private_network import run_in_private_network
 from tests.cluster.test_hung_disk import move_leadership
@@ -95,29 +90,3 @@ def test_etcd_is_not_restarted_while_copies_of_its_first_message_fill_the_link(t
         assert wait_until(fetch_final_start_count, timeout_seconds=240) == 1
         cluster.assert_recovered()
         assert cluster.get_member_id(C) == member_id
-
-
-@pytest.mark.parametrize(("bytes_per_second", "expects_restart"), [(25_000, False), (2_000, True)])
-def test_follower_is_not_restarted_while_a_large_entry_arrives(
-    monkeypatch, bytes_per_second, expects_restart
-):
-    """Its etcd reports a leader, but `LogWatchdog` has changed its role to `DISCONNECTED`."""
-    now = 0
-    monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: now))
-    member = Mock(
-        report=ReplicaReport(
-            A, Marker(disk_id=A), LogPosition(2, 7, (2, 7)), etcd_role=EtcdRole.DISCONNECTED
-        ),
-        _catch_up_index=0,
-        _count_peer_bytes=lambda: {1: bytes_per_second * now},
-        _watchdog=watchdog.Watchdog(),
-        _transfer_meter=watchdog.TransferMeter(),
-        _probe_peer_port=AsyncMock(),
-        _stop_process=AsyncMock(),
-    )
-    while now < 60:
-        asyncio.run(
-            etcd_member.EtcdMember._stop_if_stalled(member, MemberStatus(ResponseHeader(), leader=1), [])
-        )
-        now += 1
-    assert member._stop_process.called == expects_restart

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 
 from fleetgrad.server.supervisor import verification, watchdog
-from fleetgrad.server.supervisor.etcd_member import EtcdMember
+from fleetgrad.server.supervisor.liveness import LivenessMonitor
 from fleetgrad.server.supervisor.reports import (
     DatabaseState,
     EtcdRole,
@@ -84,12 +84,12 @@ def test_member_that_follows_the_log_is_restarted_only_if_it_applies_no_write(
     )
     etcd = DelayedEtcd(clock, write_seconds)
     verifier, stall_watchdog = verification.DatabaseVerifier(config, None, etcd), watchdog.Watchdog()
-    member = SimpleNamespace(_config=config, _etcd=etcd)
+    monitor = LivenessMonitor(config, None, etcd)
 
     async def detect_restart():
         while clock.now < 60:
             clock.now += round_trip_seconds
-            member.report = ReplicaReport(
+            report = ReplicaReport(
                 "a",
                 None,
                 SimpleNamespace(commit_index=int(clock.now)),
@@ -98,10 +98,10 @@ def test_member_that_follows_the_log_is_restarted_only_if_it_applies_no_write(
                 state=ReplicaState.NO_QUORUM,
                 peer_response_seconds={"b": round_trip_seconds},
             )
-            if stall_watchdog.detect_stall(member.report, peers_can_serve=True):
+            if stall_watchdog.detect_stall(report, peers_can_serve=True):
                 return True
-            if not await EtcdMember._is_blocked(member, await etcd.get_status()):
-                await verifier.verify_database(member.report, [LEADER])
+            if not await monitor._is_blocked(report, await etcd.get_status()):
+                await verifier.verify_database(report, [LEADER])
         return False
 
     assert asyncio.run(detect_restart()) == expects_restart

@@ -115,7 +115,7 @@ def test_invalid_entry_is_reported_and_every_earlier_entry_can_be_restored(clust
         assert read_archive(cluster.configs[name]) == cluster.committed
     cluster.stop_replicas(A, B, C)
     with StorageCluster(tmp_path / "restored", cluster.configs[A].archive_path) as restored:
-        assert restored.committed == cluster.committed
+        restored.assert_continues(cluster.committed)
         restored.assert_recovered()
 
 

@@ -8,7 +8,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
-from fleetgrad.server.supervisor import etcd_member, watchdog
+from fleetgrad.server.supervisor import etcd_member, liveness, member_disk, tcp_reset, watchdog
 from fleetgrad.server.supervisor.markers import Marker, MarkerStore
 from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole, ProcessReport, ReplicaReport
 from fleetgrad.storage.etcd_client import EtcdError, MemberStatus, ResponseHeader
@@ -33,42 +33,55 @@ class MockReplica:
         self.elapsed_seconds, self.peers = 0, []
         self.process = Mock(is_running=True, stop=AsyncMock(), start_time=0)
         self.process.reap.return_value = None
-        self.process.get_report.return_value = PROCESS_REPORT
+        self.process.get_report = lambda: (
+            PROCESS_REPORT if self.process.is_running else ProcessReport(None, 1)
+        )
         self.etcd = AsyncMock()
         self.etcd.get_status.return_value = MemberStatus(ResponseHeader(), leader=1)
+        self.reconciler = AsyncMock()
+        self.reconciler.reconcile_members.side_effect = EtcdError("timeout")
+        wal = {"last_required_entry": None, "has_replaced_segment": False, "segment_inodes": {}}
         replacements = {
-            "EtcdClient": Mock(return_value=self.etcd),
-            "create_etcd_client": Mock(return_value=self.etcd),
-            "ArchiverClient": lambda *_: Mock(fetch_status=AsyncMock(return_value=ARCHIVE)),
-            "WalReader": lambda _: Mock(
-                read_position=lambda: POSITION, last_required_entry=None, has_replaced_segment=False
-            ),
-            "CpuWaitMeter": lambda: Mock(measure_wait_seconds=lambda _: 0),
-            "NonVoterDetector": lambda *_: Mock(detect_non_voter=AsyncMock(return_value=False)),
-            "fetch_timed_reports": AsyncMock(side_effect=lambda *_: [(peer, 0.01) for peer in self.peers]),
-            "fetch_replica_reports": AsyncMock(side_effect=lambda *_: self.peers),
-            "count_received_bytes": lambda *_: {},
-            "list_outbound_inodes": lambda *_: set(),
-            "set_connection_timeouts": Mock(),
-            "reset_connections_at_exit": Mock(),
-            "replace_unresolvable_urls": AsyncMock(),
+            etcd_member: {
+                "EtcdClient": Mock(return_value=self.etcd),
+                "create_etcd_client": Mock(return_value=self.etcd),
+                "ArchiverClient": lambda *_: Mock(fetch_status=AsyncMock(return_value=ARCHIVE)),
+                "NonVoterDetector": lambda *_: Mock(detect_non_voter=AsyncMock(return_value=False)),
+                "MemberReconciler": lambda: self.reconciler,
+                "fetch_timed_reports": AsyncMock(
+                    side_effect=lambda *_: [(peer, 0.01) for peer in self.peers]
+                ),
+                "fetch_replica_reports": AsyncMock(side_effect=lambda *_: self.peers),
+                "find_missing_resource": lambda _: "",
+                "reset_connections_at_exit": Mock(),
+            },
+            member_disk: {"WalReader": lambda _: Mock(read_position=lambda: POSITION, **wal)},
+            liveness: {
+                "CpuWaitMeter": lambda: Mock(measure_wait_seconds=lambda _: 0),
+                "fetch_cluster_version": AsyncMock(return_value="3.5.0"),
+            },
+            tcp_reset: {
+                "count_received_bytes": lambda *_: {},
+                "list_outbound_inodes": lambda *_: set(),
+                "set_connection_timeouts": Mock(),
+            },
         }
-        for name, replacement in replacements.items():
-            monkeypatch.setattr(etcd_member, name, replacement)
+        for module, attributes in replacements.items():
+            for name, replacement in attributes.items():
+                monkeypatch.setattr(module, name, replacement)
         monkeypatch.setattr(watchdog, "time", SimpleNamespace(monotonic=lambda: self.elapsed_seconds))
         config = replace(EtcdMembership(3).configs[A], data_directory=str(data_path))
         MarkerStore(config).save_marker(Marker(disk_id=A))
-        key_check = Mock(digest="", find_fault=AsyncMock(return_value=""))
+        key_check = Mock(digest="", find_fault=lambda _: "")
         self.member = etcd_member.EtcdMember(config, Mock(), data_path / "etcd", self.process, "", key_check)
         self.member._find_external_fault = AsyncMock(return_value="")
-        self.member._probe_peer_port = AsyncMock(return_value=True)
 
     def run_steps(self, step_count):
         """Run one step per second of the mock clock. Like `EtcdMember.run`, continue after an `EtcdError`."""
         for _ in range(step_count):
             self.elapsed_seconds += 1
             with contextlib.suppress(EtcdError):
-                asyncio.run(self.member._run_step())
+                asyncio.run(self.member.run_step())
 
 
 @pytest.mark.parametrize(
@@ -86,7 +99,7 @@ def test_crashed_member_restarts_while_the_disk_of_a_peer_hangs(
     replica = MockReplica(monkeypatch, tmp_path)
     replica.process.is_running = False
     for _ in range(crash_count):
-        replica.member._watchdog.record_failure()
+        replica.member._liveness.watchdog.record_failure()
     replica.etcd.confirm_revision.side_effect = [100] * committed_write_count + [EtcdError("timeout")] * 100
     replica.peers = [create_peer_report(B, EtcdRole.LEADER, 11), create_peer_report(C, EtcdRole.FOLLOWER, 10)]
     replica.run_steps(30)
@@ -99,13 +112,13 @@ def test_member_that_fails_repeatedly_resumes_in_the_step_whose_confirming_write
     replica = MockReplica(monkeypatch, tmp_path)
     replica.process.is_running = False
     for _ in range(2):
-        replica.member._watchdog.record_failure()
-    assert replica.member._watchdog.fails_repeatedly
+        replica.member._liveness.watchdog.record_failure()
+    assert replica.member._liveness.watchdog.fails_repeatedly
     replica.etcd.confirm_revision.side_effect = EtcdError("timeout")
     replica.peers = [create_peer_report(B, EtcdRole.LEADER, 11), create_peer_report(C, EtcdRole.FOLLOWER, 10)]
     replica.run_steps(1)
     replica.process.start.assert_called_once()
-    etcd_member.replace_unresolvable_urls.assert_not_called()
+    replica.reconciler.reconcile_members.assert_not_called()
     assert replica.member.report.position == POSITION
 
 
@@ -123,10 +136,10 @@ def test_member_that_crashes_periodically_fails_repeatedly(
 ):
     replica = MockReplica(monkeypatch, tmp_path)
     for interval_seconds in intervals_seconds:
-        replica.member._watchdog.record_recovery()
+        replica.member._liveness.watchdog.record_recovery()
         replica.elapsed_seconds += interval_seconds
-        replica.member._watchdog.record_failure()
-    assert replica.member._watchdog.fails_repeatedly == expects_rejoin
+        replica.member._liveness.watchdog.record_failure()
+    assert replica.member._liveness.watchdog.fails_repeatedly == expects_rejoin
 
 
 @pytest.mark.parametrize(
@@ -143,13 +156,11 @@ def test_stall_timeout_follows_a_backlog_that_writes_extend(
 ):
     replica = MockReplica(monkeypatch, tmp_path)
     replica.etcd.get_status.side_effect = EtcdError("timeout")
-    monkeypatch.setattr(
-        etcd_member, "count_received_bytes", lambda *_: {1: 100_000 * replica.elapsed_seconds}
-    )
+    monkeypatch.setattr(tcp_reset, "count_received_bytes", lambda *_: {1: 100_000 * replica.elapsed_seconds})
     stop_seconds = None
     for seconds in range(1, 700):
         index = get_index(seconds)
-        replica.member._wal.read_position = Mock(return_value=LogPosition(2, index, (2, index)))
+        replica.member._disk.wal.read_position = Mock(return_value=LogPosition(2, index, (2, index)))
         replica.peers = [
             create_peer_report(B, EtcdRole.LEADER, 100 + seconds),
             create_peer_report(C, EtcdRole.FOLLOWER, 100 + seconds),
@@ -183,7 +194,7 @@ def test_member_is_restarted_only_if_its_backlog_does_not_arrive(
     replica.run_steps(partition_seconds)
     replica.peers, start_seconds = peers, replica.elapsed_seconds
     monkeypatch.setattr(
-        etcd_member,
+        tcp_reset,
         "count_received_bytes",
         lambda *_: {1: bytes_per_second * (replica.elapsed_seconds - start_seconds)},
     )
@@ -194,10 +205,23 @@ def test_member_is_restarted_only_if_its_backlog_does_not_arrive(
 def test_receiving_member_is_not_restarted_while_it_misses_the_reports_of_the_leader(monkeypatch, tmp_path):
     replica = MockReplica(monkeypatch, tmp_path)
     replica.etcd.confirm_revision.side_effect = replica.etcd.list_members.side_effect = EtcdError("timeout")
-    monkeypatch.setattr(
-        etcd_member, "count_received_bytes", lambda *_: {1: 100_000 * replica.elapsed_seconds}
-    )
+    monkeypatch.setattr(tcp_reset, "count_received_bytes", lambda *_: {1: 100_000 * replica.elapsed_seconds})
     follower = replace(create_peer_report(C, EtcdRole.FOLLOWER, 99), position=LogPosition(2, 99, (2, 99)))
     for replica.peers in ([follower], [], [follower]):
         replica.run_steps(20)
     assert not replica.process.stop.called
+
+
+@pytest.mark.parametrize(("bytes_per_second", "expects_restart"), [(25_000, False), (2_000, True)])
+def test_follower_is_not_restarted_while_a_large_entry_arrives(
+    monkeypatch, tmp_path, bytes_per_second, expects_restart
+):
+    """Its etcd reports a leader, but `LogWatchdog` changes its role to `DISCONNECTED`."""
+    replica = MockReplica(monkeypatch, tmp_path)
+    monkeypatch.setattr(
+        tcp_reset, "count_received_bytes", lambda *_: {1: bytes_per_second * replica.elapsed_seconds}
+    )
+    replica.peers = [create_peer_report(B, EtcdRole.LEADER, 11), create_peer_report(C, EtcdRole.FOLLOWER, 11)]
+    replica.run_steps(60)
+    assert replica.member.report.etcd_role is EtcdRole.DISCONNECTED or expects_restart
+    assert replica.process.stop.called == expects_restart

@@ -2,11 +2,13 @@
 
 import hashlib
 import os
+import struct
+from collections import deque
 
 import numpy as np
 
 from fleetgrad.config.coordinator import CoordinatorConfig
-from fleetgrad.coordinator.entries import Device, Enrolment, Genesis
+from fleetgrad.coordinator.entries import RESTORE_REASON, Device, Enrolment, Genesis, Rollback, Step
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.slots import SlotAssigner
@@ -16,7 +18,7 @@ from fleetgrad.policy.quantizer import encode_gradient
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.codec import decode_reply, encode_request
 from fleetgrad.protocol.envelope import SessionKeys, compute_agent_id, derive_public_key
-from fleetgrad.protocol.messages import EMPTY_COOKIE, Query, Request, Submission
+from fleetgrad.protocol.messages import EMPTY_COOKIE, Query, Request, Submission, UpdatePart
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_schema import IN_MEMORY
 
@@ -24,6 +26,24 @@ SERVER_PRIVATE_KEY = bytes(range(32))
 SLOTS = SlotAssigner(SERVER_PRIVATE_KEY)
 SPEC = PolicySpec(3, 1, "continuous", (200,), seed=0, block_count=4, lattice_step=0.01, gradient_bits=4)
 OUTLIER_VALUE = 1000.0
+
+
+def select_agents_with_slot(agent_indexes, span):
+    agent_indexes = np.fromiter(agent_indexes, np.int64)
+    return agent_indexes[SLOTS.has_slots(agent_indexes, span)].tolist()
+
+
+def collect_contacts(gateway, contacts):
+    gateway.record_contacts = lambda rows: contacts.extend(rows.view(np.recarray))
+
+
+def list_parts(source, fetch):
+    """Return the parts that a validated address gets for `fetch`."""
+    run = source.find_parts(fetch, fetch.part_count)
+    *fields, first_index = struct.unpack("<QQ16sHH", run.prefix)
+    data = run.data[run.start : run.end]
+    chunks = [data[i : i + run.part_size] for i in range(0, len(data), run.part_size)] if data else [b""]
+    return [UpdatePart(*fields, index, chunk) for index, chunk in enumerate(chunks, first_index)]
 
 
 class ThresholdLearner:
@@ -42,7 +62,7 @@ class ThresholdLearner:
 
 
 class Coordinator:
-    def __init__(self, agent_count=5, path=IN_MEMORY, **settings):
+    def __init__(self, agent_count=5, path=IN_MEMORY, log_format=1, **settings):
         defaults = {
             "min_window_rounds": 1,
             "max_window_rounds": 1,
@@ -52,11 +72,14 @@ class Coordinator:
             "rotation_versions": 10,
         }
         self.archive = Archive(path)
-        genesis = Genesis(b"{}", SPEC, CoordinatorConfig(**defaults | settings))
+        genesis = Genesis(b"{}", SPEC, CoordinatorConfig(**defaults | settings), log_format=log_format)
         self.archive.append_entries([create_entry(None, genesis, 0.0)])
         self.now = 0.0
         self.learner = ThresholdLearner()
         self.gateways = [Gateway(self.archive, SERVER_PRIVATE_KEY) for _ in range(2)]
+        self.contacts = deque(maxlen=1000)
+        for gateway in self.gateways:
+            collect_contacts(gateway, self.contacts)
         self.clients = [Client(self, f"device-{index}") for index in range(agent_count)]
         self.commit(Enrolment([client.device for client in self.clients]))
 
@@ -132,3 +155,8 @@ class Client:
     def query(self, submission, gateway_index=0):
         queries = (Query(submission.sequence, submission.compute_digest()),)
         return self.request(gateway_index, queries=queries)[0].outcomes[0]
+
+
+def create_restore(archive, version):
+    """Return the body of a restore that skips to `version`, in log format 1."""
+    return Rollback(archive.state.version, Step(version, b"", archive.state.policy_digest), RESTORE_REASON)

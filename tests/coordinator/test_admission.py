@@ -83,6 +83,18 @@ def test_request_from_ahead_of_the_replica_is_refused():
     assert client.request(submission=future_submission)[0].reason == RefusalReason.CATCHING_UP
 
 
+def test_cookie_expires_after_the_next_period(monkeypatch):
+    monkeypatch.setattr("fleetgrad.coordinator.responder._COOKIE_LIFETIME_ROUNDS", 1)
+    coordinator = Coordinator()
+    client = coordinator.clients[0]
+    cookie, validations = client.request(is_poll=True)[0].cookie, []
+    for _ in range(3):
+        datagram = client.seal(client.encode(is_poll=True, cookie=cookie) + bytes(20))
+        validations.append(client.open(coordinator.exchange(datagram))[0].is_address_validated)
+        coordinator.close_round()
+    assert validations == [True, True, False]
+
+
 def test_cookie_unlocks_long_replies_for_its_own_address_only():
     coordinator = Coordinator()
     coordinator.commit_versions(40)

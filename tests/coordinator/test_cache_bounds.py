@@ -7,9 +7,14 @@ import numpy as np
 
 from fleetgrad.coordinator import updates
 from fleetgrad.policy.coefficients import Coefficients
-from fleetgrad.protocol.messages import Fetch, UpdatePart
+from fleetgrad.protocol.messages import Fetch
 from fleetgrad.storage.archive import Archive
-from tests.coordinator.harness import Coordinator
+from tests.coordinator.harness import Coordinator, list_parts
+
+
+def count_cached_parts():
+    gc.collect()
+    return sum(value.part_count for value in gc.get_objects() if type(value) is updates.Update)
 
 
 def count_instances(instance_type):
@@ -39,11 +44,11 @@ def test_old_versions_are_not_kept_and_do_not_evict_recent_ones(tmp_path):
 
 def test_updates_to_an_earlier_head_are_released():
     coordinator = Coordinator()
-    source, initial_count = updates.UpdateSource(coordinator.archive), count_instances(UpdatePart)
+    source, initial_count = updates.UpdateSource(coordinator.archive), count_cached_parts()
     for _ in range(20):
         coordinator.commit_versions(1)
-        part_count = source.list_parts(Fetch(0))[0].part_count
-    assert count_instances(UpdatePart) - initial_count == part_count
+        part_count = list_parts(source, Fetch(0))[0].part_count
+    assert count_cached_parts() - initial_count == part_count
 
 
 def test_old_updates_are_limited_by_their_number_of_parts(monkeypatch):
@@ -51,7 +56,7 @@ def test_old_updates_are_limited_by_their_number_of_parts(monkeypatch):
     monkeypatch.setattr(updates, "_CACHED_PART_COUNT", 200)
     coordinator = Coordinator()
     coordinator.commit_versions(70)
-    source, initial_count = updates.UpdateSource(coordinator.archive), count_instances(UpdatePart)
-    assert sum(source.list_parts(Fetch(0, version))[0].part_count for version in range(1, 70)) > 400
-    assert 100 < count_instances(UpdatePart) - initial_count <= 200
-    assert source.list_parts(Fetch(0, 69))[0] is source.list_parts(Fetch(0, 69))[0]
+    source, initial_count = updates.UpdateSource(coordinator.archive), count_cached_parts()
+    assert sum(list_parts(source, Fetch(0, version))[0].part_count for version in range(1, 70)) > 400
+    assert 100 < count_cached_parts() - initial_count <= 200
+    assert source.find_parts(Fetch(0, 69), 1).data is source.find_parts(Fetch(0, 69), 1).data

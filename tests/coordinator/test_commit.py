@@ -5,10 +5,10 @@ import pytest
 from msgspec.structs import replace
 
 from fleetgrad.coordinator import commit
-from fleetgrad.coordinator.entries import ChainError, OperatorPause, Rollback
+from fleetgrad.coordinator.entries import RESTORE_REASON, ChainError, OperatorPause, Rollback, Step
 from fleetgrad.coordinator.manifest import decode_manifest, encode_manifest
 from fleetgrad.coordinator.pauses import create_automatic_pause, get_pause_reason
-from fleetgrad.coordinator.rollback import create_restore, create_rollback
+from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.coordinator.validation import MAX_ENTRY_BYTES, validate_entry
@@ -170,7 +170,9 @@ def test_restore_does_not_cancel_a_planned_rollback(coordinator):
     learner = ModifiedLearner(rollback_version=2, pause_reason="fell", optimizer_state=b"earlier versions")
     result = compute_round(archive, learner, coordinator.list_candidates()).step_result
     coordinator.commit(create_automatic_pause(archive, result))
-    coordinator.commit(create_restore(archive, 1000.0))
+    coordinator.now += 1000.0
+    step = Step(int(coordinator.now * 1000), b"", coordinator.state.policy_digest)
+    coordinator.commit(Rollback(coordinator.state.version, step, RESTORE_REASON))  # as release 0.6.0 restores
     assert count_paused_rounds(coordinator, 3) == 3
     assert [body.source_version for body in list_rollbacks(archive)] == [5, 2]
     assert coordinator.state.optimizer_state == b""

@@ -59,3 +59,11 @@ def test_submission_during_a_quarantine_is_not_applied_after_the_release():
     coordinator.commit(Quarantine([client.agent_index], True, coordinator.state.quarantine_index))
     coordinator.close_round()
     assert client.query(submission).code == OutcomeCode.FILTERED
+
+
+def test_key_that_was_read_before_a_replacement_is_not_used_after_it():
+    coordinator = Coordinator()
+    old_device, new_device = coordinator.clients[0].device, Client(coordinator, "device-0", "new").device
+    assert coordinator.archive.find_public_keys({1, 99}) == {1: old_device.public_key}
+    coordinator.commit(Enrolment([new_device]))
+    assert coordinator.archive.find_public_keys({1}) == {1: new_device.public_key}

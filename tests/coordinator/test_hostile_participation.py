@@ -9,9 +9,9 @@ from fleetgrad.coordinator.entries import Device, Enrolment, OperatorPause
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.population import read_forecast
-from fleetgrad.coordinator.slots import SlotAssigner, list_windows
+from fleetgrad.coordinator.slots import SlotSpan, list_windows
 from fleetgrad.protocol.messages import OutcomeCode
-from tests.coordinator.harness import OUTLIER_VALUE, SERVER_PRIVATE_KEY, Coordinator
+from tests.coordinator.harness import OUTLIER_VALUE, Coordinator, select_agents_with_slot
 
 ENROLLED_COUNT, WINDOW_ROUNDS = 10_000, 8
 HOSTILE_AGENTS, HONEST_AGENTS = range(1, 2001), range(2001, 3201)
@@ -29,11 +29,7 @@ class Fleet:
         self.coordinator.commit(Enrolment(devices))
         self.honest_agents, self.hostile_value = HONEST_AGENTS, 1.0
         self.pending_hostile, self.violation_count = set(), 0
-        self._slots, self._rng, self._active_counts = (
-            SlotAssigner(SERVER_PRIVATE_KEY),
-            random.Random(0),
-            Counter(),
-        )
+        self._rng, self._active_counts = random.Random(0), Counter()
 
     def _create_candidates(self, agent_indexes, value):
         state = self.coordinator.state
@@ -44,8 +40,7 @@ class Fleet:
         ]
 
     def _select_agents_with_slot(self, agent_indexes):
-        span = self.coordinator.state.slot_span
-        return [index for index in agent_indexes if self._slots.has_slot(index, span)]
+        return select_agents_with_slot(agent_indexes, self.coordinator.state.slot_span)
 
     def run_round(self, hostile_count, hostile_agents=HOSTILE_AGENTS):
         """Add up to `hostile_count` hostile rows. Return True if the round commits."""
@@ -67,7 +62,7 @@ class Fleet:
     def list_hostile_agents_of_next_window(self, slot_offset):
         _, window = list_windows(self.coordinator.state.window, [WINDOW_ROUNDS], 2)
         slot_round = window.first_round + slot_offset
-        return [index for index in HOSTILE_AGENTS if self._slots.draw_slot_round(index, window) == slot_round]
+        return select_agents_with_slot(HOSTILE_AGENTS, SlotSpan(slot_round, slot_round, (window,)))
 
     def run_steady_rounds(self, round_count):
         """The same hostile devices use all their slots. Return the count of versions."""
@@ -220,3 +215,27 @@ def test_pause_at_the_end_of_each_window_does_not_freeze_the_reference_rounds(fl
         assert not has_committed[-2]
         forecast = read_forecast(fleet.coordinator.archive)
         assert forecast.reference_rounds[1] == fleet.coordinator.state.round_index
+
+
+def test_fleet_that_returns_slowly_from_an_outage_is_still_expected(fleet):
+    for _ in range(2 * WINDOW_ROUNDS - 2):
+        fleet.coordinator.close_round([])
+    fleet.honest_agents = HONEST_AGENTS[:200]
+    assert fleet.run_steady_rounds(2) == 0
+    fleet.honest_agents = HONEST_AGENTS
+    assert fleet.run_steady_rounds(WINDOW_ROUNDS) == WINDOW_ROUNDS
+    assert fleet.violation_count == 0
+
+
+def test_round_after_a_pause_commits_if_its_own_slots_suffice(fleet):
+    """The rows of the paused round stay missing, so both rounds together have too few."""
+    span = fleet.coordinator.state.slot_span
+    lost_agents = set(select_agents_with_slot(HONEST_AGENTS[360:], span))
+    fleet.honest_agents = [index for index in HONEST_AGENTS if index not in lost_agents]
+    assert fleet.run_steady_rounds(1) == 0
+    assert fleet.coordinator.state.first_open_round == span.first_round
+    fleet.honest_agents = [index for index in fleet.honest_agents if index % 4]
+    assert fleet.run_steady_rounds(1) == 1
+    row_agents = fleet.coordinator.learner.last_batch.agent_indexes
+    assert select_agents_with_slot(row_agents, span) == []
+    assert fleet.violation_count == 0

@@ -29,10 +29,9 @@ from fleetgrad.errors import InputError
 from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.interface import StepResult
 from fleetgrad.server.admin import api
-from fleetgrad.server.admin.changes.releases import check_releases
+from fleetgrad.server.admin.changes.release_record import check_releases
 from fleetgrad.server.admin.changes.writes import plan_write
 from fleetgrad.server.admin.client.job_upload import upload_job
-from fleetgrad.server.admin.documents import UNREPORTED_RELEASE
 from fleetgrad.server.admin.queries.log_queries import answer_log_query
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_schema import IN_MEMORY
@@ -160,20 +159,11 @@ def test_cold_weather_is_refused_only_if_it_is_new_to_a_policy_that_only_cools(m
 
 
 @pytest.mark.parametrize(
-    ("request_type", "release", "is_refused"),
-    [
-        (api.ConfigureTraining, UNREPORTED_RELEASE, True),
-        (api.UpdateJob, "0.5.0", True),
-        (api.AddJobPart, "0.5.3", True),
-        (api.UpdateJob, "0.10.0", False),
-        (api.UpdateJob, "", False),
-        (api.SetRollout, "0.5.0", False),
-        (api.RevokeDevices, UNREPORTED_RELEASE, False),
-    ],
+    ("release", "is_refused"), [("0.5.3", True), ("0.7.0", True), ("0.10.0", False), ("", False)]
 )
-def test_write_is_refused_while_a_replica_would_misread_it(request_type, release, is_refused):
+def test_job_update_is_refused_while_a_replica_would_misread_it(release, is_refused):
     with pytest.raises(InputError, match=f"b runs release {release}") if is_refused else nullcontext():
-        check_releases(request_type, {"a": __version__, "b": release})
+        check_releases({"a": __version__, "b": release})
 
 
 def test_reward_and_exploration_change_the_device_settings_but_not_the_fingerprint():

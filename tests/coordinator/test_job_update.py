@@ -1,6 +1,5 @@
 """A job update runs no code of its author's choice, and hides no change."""
 
-import asyncio
 import math
 
 import gymnasium
@@ -19,12 +18,13 @@ from fleetgrad.coordinator.job_inputs import capture_job_update
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import DeviceSettings, OutcomeCode
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.access import Caller, find_required_access
 from fleetgrad.server.admin.changes.writes import plan_write
-from fleetgrad.server.admin.service import AdminService
 from fleetgrad.server.archiver.verification import verify_archive
 from tests.coordinator.harness import Coordinator
 from tests.coordinator.job_harness import TANK_JOB, Tank, create_file_job, read_constant, write_tariff
 from tests.coordinator.test_job import create_archive, list_audit, load_committed_job, update_job
+from tests.deployment.restore.harness import lose_repository
 from tests.server.operator_harness import ArchiveCluster
 
 FOREIGN_ENVIRONMENT = EnvironmentConfig(name="shutil:copyfile", options={"src": "key", "dst": "copy"})
@@ -61,6 +61,7 @@ def test_stored_foreign_environment_is_audited_and_gets_no_new_server_key(tmp_pa
     content = request.job_json, [], request.last_part, hash_job(request.job_json, request.last_part)
     cluster.append_body(JobUpdate(*content, archive.state.device_settings, False, None, ["name"], "", True))
     assert list_audit(archive)[0].action == "update"
+    lose_repository(cluster)  # it would supply the later update
     arguments = cluster.create_backup(), "--replace-server-key"
     with pytest.raises(InputError, match="could read the new server key"):
         cluster.restore_backup(*arguments)
@@ -75,7 +76,7 @@ def test_administrator_cannot_send_a_migration():
     archive = create_archive(TANK_JOB)
     request = create_request(archive, *msgspec.structs.astuple(read_job(archive)), is_migration=True)
     with pytest.raises(InputError, match="is_migration=True is reserved"):
-        asyncio.run(AdminService.__new__(AdminService)._answer_request(request))
+        Caller("administrator", b"", b"").check_access((), *find_required_access(request, archive.state))
 
 
 def test_inputs_must_agree_with_what_the_audit_lists(tmp_path):

@@ -2,9 +2,9 @@ from msgspec.structs import replace
 
 from fleetgrad.coordinator.entries import Enrolment, Reconfiguration, Revocation
 from fleetgrad.coordinator.pending import MAX_PENDING_PER_AGENT
-from fleetgrad.coordinator.rollback import create_restore, create_rollback
+from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.protocol.messages import Fetch, Outcome, OutcomeCode, RefusalReason
-from tests.coordinator.harness import OUTLIER_VALUE, Client, Coordinator
+from tests.coordinator.harness import OUTLIER_VALUE, Client, Coordinator, create_restore
 
 
 def test_submission_is_acknowledged_only_after_commit():
@@ -148,7 +148,7 @@ def test_rollback_is_a_new_version_and_makes_earlier_gradients_stale():
 def test_agent_with_a_version_lost_in_a_restore_gets_a_full_update():
     coordinator = Coordinator()
     coordinator.commit_versions(2)
-    coordinator.commit(create_restore(coordinator.archive, unix_time=1.8e9))
+    coordinator.commit(create_restore(coordinator.archive, 1_800_000_000_000))
     part = coordinator.clients[0].request(fetch=Fetch(50), highest_version_seen=50)[0].part
     assert (part.base_version, part.target_version) == (0, 1_800_000_000_000)
 
@@ -176,3 +176,15 @@ def test_request_that_awaits_confirmation_sees_a_later_key_rotation_or_revocatio
     gateway.answer_exchanges(gateway.take_unconfirmed(), 0)
     assert replies[rotated] == []
     assert revoked.open(replies[revoked])[0].outcomes[0].code == OutcomeCode.REVOKED
+
+
+def test_submission_that_a_rollback_invalidated_neither_stops_nor_delays_the_next_one():
+    coordinator = Coordinator(40, min_window_rounds=8, max_window_rounds=8)
+    client = next(c for c in coordinator.clients if c.request()[0].schedule.slot_rounds[0] > 2)
+    client.submit(invalidated := client.create_submission())
+    coordinator.commit(create_restore(coordinator.archive, 1000))
+    assert coordinator.close_round().step is None
+    pending = client.query(invalidated)
+    assert pending.code == OutcomeCode.PENDING
+    outcome = client.submit(client.create_submission())
+    assert (outcome.code, outcome.value) == (OutcomeCode.PAUSED, pending.value)

@@ -9,8 +9,7 @@ from msgspec.structs import replace
 from fleetgrad.coordinator.entries import OperatorPause, Reconfiguration
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.population import read_forecast
-from fleetgrad.coordinator.slots import SlotAssigner
-from tests.coordinator.harness import OUTLIER_VALUE, SERVER_PRIVATE_KEY, Coordinator
+from tests.coordinator.harness import OUTLIER_VALUE, Coordinator, create_restore, select_agents_with_slot
 
 USUAL_COUNT = 1000
 ADVERSARIES = range(1, 201)
@@ -34,7 +33,7 @@ class Fleet:
         self._gradient = self.coordinator.clients[0].create_submission().gradients[0]
         self.faulty_agents = range(0)
         self._outlier = self.coordinator.clients[0].create_submission(OUTLIER_VALUE).gradients[0]
-        self._slots, self._rng, self._honest = SlotAssigner(SERVER_PRIVATE_KEY), random.Random(0), []
+        self._rng, self._honest = random.Random(0), []
 
     @property
     def population(self):
@@ -57,9 +56,8 @@ class Fleet:
                 Candidate(
                     index, state.round_index, state.version, rng.randbytes(8), self._get_gradient(index)
                 )
-                for index in [*adversaries, *self._honest, *self.faulty_agents]
-                if self._slots.has_slot(index, span)
-                and state.round_index >= self._applied_rounds.get(index, -math.inf) + self.rounds_per_gradient
+                for index in select_agents_with_slot([*adversaries, *self._honest, *self.faulty_agents], span)
+                if state.round_index >= self._applied_rounds.get(index, -math.inf) + self.rounds_per_gradient
             ]
         )
         if body.step is not None:
@@ -214,3 +212,19 @@ def test_cut_off_in_the_first_minutes_does_not_lower_the_population():
     fleet.coordinator.commit(Reconfiguration(replace(fleet.coordinator.state.config, round_seconds=30)))
     fleet.run_rounds([800] * 12 + [160] * 30)
     assert fleet.population == USUAL_COUNT
+
+
+@pytest.mark.parametrize("is_restore", [False, True], ids=["outage", "restore"])
+def test_cluster_that_returns_does_not_shorten_later_windows(fleet, is_restore):
+    config = replace(fleet.coordinator.state.config, min_window_rounds=8, max_version_lag=20)
+    fleet.coordinator.commit(Reconfiguration(config))
+    fleet.run_rounds([800] * 2 * ROUNDS_PER_HOUR)
+    while fleet.coordinator.state.round_index != fleet.coordinator.state.window.first_round:
+        fleet.run_rounds([800])
+    first_round = fleet.coordinator.state.round_index
+    if is_restore:
+        fleet.coordinator.commit(create_restore(fleet.coordinator.archive, 10**6))
+    fleet.run_rounds([300 * is_restore] * 5, ADVERSARIES if is_restore else ())
+    fleet.run_rounds([300] * 3 + [800] * 24)
+    lengths = {body.next_window_rounds for body in fleet.coordinator.archive.iterate_rounds(first_round)}
+    assert lengths == {0, 8}

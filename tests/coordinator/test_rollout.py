@@ -4,8 +4,7 @@ import random
 import pytest
 
 from fleetgrad.coordinator.entries import Rollout
-from fleetgrad.coordinator.rollout import change_rollout, find_share, may_device_act
-from fleetgrad.server.admin.monitoring.rollout_summary import summarize_rollout
+from fleetgrad.coordinator.rollout import change_rollout, find_share, list_current_shares, may_device_act
 
 AGENT_COUNT = 20_000
 
@@ -108,6 +107,6 @@ def test_exception_to_an_exclusion_returns_when_an_overlapping_exclusion_ends(ot
     for fraction, labels in [(0, hospital), (0.2, hospital | north), (0, north), (0.3, other_labels)]:
         rollout = change_rollout(rollout, fraction, labels, False, "")
     assert find_share(rollout, hospital | north).fraction == 0
-    assert not any(s.fraction for s in summarize_rollout(rollout, {}).shares if s.labels == hospital | north)
+    assert not any(s.fraction for s in list_current_shares(rollout) if s.labels == hospital | north)
     rollout = change_rollout(rollout, 0.5, north, False, "")
     assert [find_share(rollout, labels).fraction for labels in (hospital | north, hospital)] == [0.5, 0]

@@ -7,7 +7,7 @@ from fleetgrad.coordinator.entries import Device, Enrolment, OperatorPause, Reco
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.server.admin.queries.log_queries import describe_entry
 from fleetgrad.simulation.virtual import commit_local_round
-from tests.coordinator.harness import SLOTS, Coordinator
+from tests.coordinator.harness import SLOTS, Coordinator, select_agents_with_slot
 
 WINDOW_ROUNDS = 4
 ACTIVE_AGENTS, OFFLINE_AGENTS = range(1, 1001), range(1001, 5001)
@@ -20,9 +20,10 @@ def run_windows(coordinator, window_count, row_agents, stale_agents=(), **stale_
     for _ in range(window_count * WINDOW_ROUNDS):
         state = coordinator.state
         fields = (state.window.index, state.version, bytes(8))
-        candidates = [Candidate(index, *fields, gradient) for index in row_agents]
-        candidates += [replace(Candidate(index, *fields, b""), **stale_fields) for index in stale_agents]
-        candidates = [c for c in candidates if SLOTS.has_slot(c.agent_index, state.slot_span)]
+        row_indexes = select_agents_with_slot(row_agents, state.slot_span)
+        stale_indexes = select_agents_with_slot(stale_agents, state.slot_span)
+        candidates = [Candidate(index, *fields, gradient) for index in row_indexes]
+        candidates += [replace(Candidate(index, *fields, b""), **stale_fields) for index in stale_indexes]
         commit_local_round(coordinator.archive, coordinator.learner, SLOTS, candidates, 0.0)
     return coordinator.state.version - first_version
 

@@ -1,5 +1,6 @@
 from collections import Counter
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from scipy.stats import binom, chisquare
@@ -15,6 +16,7 @@ from fleetgrad.coordinator.slots import (
     SlotSpan,
     Window,
     choose_first_window_rounds,
+    create_window_table,
     list_windows,
 )
 from fleetgrad.coordinator.state import create_entry
@@ -32,16 +34,21 @@ def submit_all(clients, value=1.0):
 
 def test_slots_are_uniform_and_independent_between_windows():
     assigner, windows = SlotAssigner(SERVER_PRIVATE_KEY), list_windows(Window(31, 0, 8), [8], 3)
-    slot_pairs = Counter(tuple(assigner.list_slot_rounds(i, windows, 0)) for i in range(6400))
+    slot_pairs = Counter(
+        map(tuple, assigner.draw_slot_rounds(np.arange(6400), create_window_table(windows[:2])).tolist())
+    )
     assert len(slot_pairs) == 64
     assert chisquare(list(slot_pairs.values())).pvalue > 0.001
 
 
 def test_announced_slots_are_the_enforced_ones():
     assigner, windows = SlotAssigner(SERVER_PRIVATE_KEY), (Window(31, 100, 5), Window(32, 105, 7))
-    for agent_index in range(50):
-        enforced = [r for r in range(100, 112) if assigner.has_slot(agent_index, SlotSpan(r, r, windows))]
-        assert enforced == assigner.list_slot_rounds(agent_index, list_windows(windows[0], [7], 3), 100)
+    announced = assigner.draw_slot_rounds(
+        np.arange(50), create_window_table(list_windows(windows[0], [7], 3))
+    )
+    for round_index in range(100, 112):
+        is_enforced = assigner.has_slots(np.arange(50), SlotSpan(round_index, round_index, windows))
+        assert is_enforced.tolist() == (announced == round_index).any(axis=1).tolist()
 
 
 def test_slot_probability_of_a_span_across_windows():

@@ -44,3 +44,13 @@ def test_cited_files_and_modules_exist(page):
         if not (path.with_suffix(".py").exists() or (path / "__main__.py").exists()):
             missing_names.append(name)
     assert missing_names == []
+
+
+def test_links_within_the_journal_resolve():
+    broken_links = [
+        (page.name, path)
+        for page in ROOT.glob("journal/**/*.md")
+        for path, _ in LINK.findall(read_prose(page))
+        if "../docs/" not in path and not (page.parent / path).exists()
+    ]
+    assert broken_links == []

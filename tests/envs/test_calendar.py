@@ -127,10 +127,10 @@ def format_hourly_rows(header, template, rows=HOURLY_ROWS):
     ("text", "settings"),
     [
         ("Start Time,Price ($/kWh)\n00:00,0.1\n16:00,0.4\n19:00,0.1\n24:00,0.1", {}),
-        ("Prices in EUR/MWh\nstart,price\n16:00,400\n19:00,100", {}),
+        ("start,Price in EUR/MWh\n16:00,400\n19:00,100", {}),
         ("start,price,currency\n16:00,40,GBp\n19:00,0.1,GBP", {}),
-        ("Unit:,MWh\nstart,price\n16:00,400\n19:00,100", {}),
-        ("Prices in cents per MWh\nstart,price\n16:00,40000\n19:00,10000", {}),
+        ("start,price (MWh)\n16:00,400\n19:00,100", {}),
+        ("start,price in cents per MWh\n16:00,40000\n19:00,10000", {}),
         (format_hourly_rows("end,price", "{h}:59,{kwh}", HOURLY_ROWS[:24]), {}),
         ("HourUTC,price\n22:00,0.4\n01:00,0.1", {"tariff_format": FileFormat({"start": "HourUTC"})}),
         ("start,price (¢)\n16:00,40\n19:00,10", {}),
@@ -175,7 +175,7 @@ def test_weekday_column_limits_the_peak_to_its_days(read_file):
 
 
 def test_daily_tariff_follows_the_wall_clock_when_daylight_saving_starts(read_file):
-    days = {"first_day": date(2026, 3, 8), "last_day": date(2026, 3, 12)}
+    days = {"first_day": date(2026, 3, 8), "last_day": date(2026, 3, 12), "price_unit": "$/kWh"}
     prices = read_file("tariff_file", "start,price\n02:30,9\n03:00,1\n15:00,2", **days).prices
     assert prices[:, 0].tolist() == [2] * 2 + [1] * 12 + [2] * 10
     text = format_hourly_rows("start,price", "{h}:00,{h}", HOURLY_ROWS[:24])
@@ -184,7 +184,7 @@ def test_daily_tariff_follows_the_wall_clock_when_daylight_saving_starts(read_fi
 
 @pytest.mark.parametrize("columns", [("start", ""), ("start,end", ",{e}:00")])
 def test_repeated_hour_needs_chronological_rows(read_file, columns):
-    days = {"first_day": date(2026, 11, 1), "last_day": date(2026, 11, 5)}
+    days = {"first_day": date(2026, 11, 1), "last_day": date(2026, 11, 5), "price_unit": "$/kWh"}
     rows = sorted([(1, 1, 99)] + [(day, hour, hour) for day in range(1, 6) for hour in range(24)])
     layout = (columns[0] + ",price", "2026-11-{d} {h}:00" + columns[1] + ",{kwh}")
     prices = read_file("tariff_file", format_hourly_rows(*layout, rows), **days).prices
@@ -219,7 +219,8 @@ def test_hourly_series_may_omit_repeated_prices_but_not_its_end_or_a_day(read_fi
         ("start,price,note\n16:00,0.4,weekdays only", "may change the meaning of a row: note"),
         ("start,price,unit\n16:00,4,$/therm", "unknown unit 'therm'"),
         ("start,price ($/kWh),unit\n16:00,4,$/MWh", "units disagree"),
-        ("start,price,unit\n16:00,4,", "no energy unit"),
+        ("start,price,unit\n16:00,4,", "ambiguous.*price_unit"),
+        ("start,price,unit\n16:00,1,\n19:00,1,$/MWh", "no energy unit"),
         ("All times are UTC\nstart,price\n16:00,4", "names the zone utc"),
         (",start,price\n2026-07-03,16:00,4", "'2026-07-03' has no header"),
         ("start,end_date,price\n16:00,2026-07-03,4", "end_date needs an `end`"),
@@ -234,7 +235,7 @@ def test_ambiguous_tariff_is_refused(read_file, text, message):
 
 
 def test_price_column_with_another_name_needs_a_unit(read_file):
-    with pytest.raises(InputError, match=r"no energy unit.*price_unit"):
+    with pytest.raises(InputError, match=r"ambiguous.*price_unit"):
         read_file("tariff_file", "start,lmp\n16:00,40", tariff_format=FileFormat({"price": "lmp"}))
 
 

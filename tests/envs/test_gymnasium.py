@@ -236,7 +236,7 @@ def test_other_interface_than_gymnasiums_is_refused(monkeypatch, attribute, valu
         )
 
 
-@pytest.mark.parametrize(("member_options", "created_count"), [({}, 6), ({"value": [1, 2]}, 15)])
+@pytest.mark.parametrize(("member_options", "created_count"), [({}, 8), ({"value": [1, 2]}, 17)])
 def test_every_instance_is_closed_once(monkeypatch, member_options, created_count):
     gc.collect()
     closed = []

@@ -73,6 +73,20 @@ def test_step_of_the_setpoint_starts_the_resistance_heater_and_a_limited_recover
     assert limited.max() == 0
 
 
+def test_lockout_covers_a_limited_recovery_whatever_the_real_droop():
+    """Firmware locks the resistance heater out above the setpoint less the stated droop."""
+    problem = create_winter_problem("simulator", day=93)
+    nameplate, model = problem.buildings.nameplate, problem.model
+    state = problem.run_schedule(np.full((24, 1), 0.4))[3].state
+    has_reserve = -model.compute_steady_cooling(state[0])[4] < 0.7 * model.heater.heat_pump_limit[4]
+    rows = nameplate.has_staged_backup & has_reserve & problem.days.is_heating
+    cooling_setpoints, heating_setpoints = problem.choose_setpoints(state, np.array([-0.2]))
+    _, (_, _, second_stage) = model.run_hour(4, state, cooling_setpoints + 9, heating_setpoints)
+    is_started = rows & (second_stage > 0)
+    assert is_started.sum() > 10
+    assert (state[0] > heating_setpoints - nameplate.backup_droop)[is_started].all()
+
+
 @pytest.mark.parametrize("population", ["fleet", "simulator"])
 def test_peak_threshold_follows_a_thermostat_and_not_the_state_of_the_day_before(population):
     problem = create_winter_problem(population, day=358)  # the temperature falls until midnight

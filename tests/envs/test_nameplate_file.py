@@ -42,9 +42,11 @@ def test_each_row_is_one_element_and_heating_is_optional(read_text):
         (f"{HEADER};Capacity UOM{ROW};kW{ROW};RT", "line 3, capacity_uom='RT'"),
         (f"{HEADER};measure{ROW};sq. ft.", "line 2, measure="),
         (f";{HEADER}\ntons;{ROW.strip()}", "without a header states the unit 'tons'"),
-        (f"Areas in square feet\n{HEADER}{ROW}", "the title states the unit 'square feet'"),
+        (f"{HEADER};active{ROW};1{ROW};0", "the column active may switch rows off"),
+        (f"{HEADER};Status{ROW};retired", "the column status may switch rows off"),
+        (f"{HEADER};capacity_unit{ROW};MW", "line 2, capacity_unit='MW'"),
     ],
-    ids=range(12),
+    ids=range(14),
 )
 def test_invalid_file_names_the_cause(read_text, text, message):
     with pytest.raises(InputError, match=message):
@@ -54,3 +56,8 @@ def test_invalid_file_names_the_cause(read_text, text, message):
 def test_expected_units_and_apartment_numbers_are_accepted(read_text):
     text = f"Ft Collins and Boston, 2026\n{HEADER};area_unit;capacity_unit;unit{ROW};m2;kW;4B"
     assert read_text(text).floor_area.tolist() == [150]
+
+
+def test_other_unit_in_a_title_is_a_warning(read_text, caplog):
+    assert read_text(f"Areas in square feet\n{HEADER}{ROW}").floor_area.tolist() == [150]
+    assert "'square feet'" in caplog.text

@@ -12,6 +12,7 @@ from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.network import select_actions
 from fleetgrad.protocol.messages import Fetch
 from fleetgrad.storage.archive import Archive
+from tests.coordinator.harness import list_parts
 
 TASK = create_task(load_scenario(None).environment)
 INDEXES = np.arange(2000)
@@ -38,7 +39,7 @@ def download_initial_policy(directory, *overrides):
     archive = Archive(directory / "archive.sqlite")
     archive.append_entries([create_genesis_entry(load_scenario(None, overrides).job)])
     sync, fetch = PolicySync(archive.state.spec), Fetch(0, part_count=8)
-    parts = UpdateSource(archive).list_parts(fetch)
+    parts = list_parts(UpdateSource(archive), fetch)
     for part in parts * 2:  # the device polls again while the head is still version 0
         sync.add_part(part, fetch, sync.verified, 0)
     assert (sync.installed.version, sync.installed.coefficients.digest) == (0, archive.state.policy_digest)

@@ -42,6 +42,6 @@ def test_buildings_keep_the_best_version_until_a_rollback_and_then_a_thermostat(
     returns, _, shares = np.transpose(CHECKS.compute_realizations(versions))
     retained_gains = (returns - thermostat_return) / (good.returns.mean() - thermostat_return)
     assert poisoned.returns.mean() < thermostat_return - 1
-    assert (retained_gains > [0.99, 0.95, -0.05]).all()
+    assert (retained_gains > [1.4, 0.96 * retained_gains[0], 1.2]).all()  # refinement adds to each
     assert shares[0] > 0.8
     assert shares[1] < shares[0]

@@ -4,85 +4,45 @@ import pytest
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.coordinator.entries import (
-    GENESIS_PARENT_HASH,
-    Device,
-    Enrolment,
-    Entry,
-    Genesis,
     OperatorPause,
+    Promotion,
+    Ramp,
     Reconfiguration,
     Revocation,
     Rollback,
     Rollout,
-    Round,
+    StablePolicy,
     Step,
-    encode_entry,
-    hash_entry,
 )
-from fleetgrad.coordinator.manifest import ManifestRecord, encode_manifest
-from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.simulation.history.checker import check_events
 from fleetgrad.simulation.history.events import (
+    AgentResumed,
     PermissionChanged,
     PolicyInstalled,
-    RecordedPart,
-    RecordedSubmission,
+    PollReplyReceived,
+    RefusalReceived,
     ReplyReceived,
     RequestSent,
+    StablePolicyInstalled,
+    TrafficRecorded,
 )
-from fleetgrad.simulation.history.files import ClientHistory, ReplicaLog
+from fleetgrad.simulation.history.files import ClientHistory
 from fleetgrad.simulation.history.findings import Promise
-
-MAX_VERSION_LAG = 2
-DIGEST, OTHER_DIGEST = b"a" * 8, b"b" * 8
-APPLIED, STALE, PENDING = OutcomeCode.APPLIED, OutcomeCode.STALE, OutcomeCode.PENDING
-
-
-def get_policy_digest(version):
-    return bytes([version]) * 16
-
-
-def create_fetch(send_time, reply_time, version, *, agent="a", seen=0, target=0, digest=None):
-    part = RecordedPart(version, (digest or get_policy_digest(version)).hex())
-    return [
-        RequestSent(send_time, agent, 1, seen, target, None, ()),
-        ReplyReceived(reply_time, agent, 1, MAX_VERSION_LAG, (), part),
-    ]
-
-
-def create_submission(time, code, version=0, *, base_version=0, digest=DIGEST, duration=0.5):
-    return [
-        RequestSent(time, "a", 1, 0, None, RecordedSubmission(1, digest.hex(), base_version), ()),
-        ReplyReceived(time + duration, "a", 1, MAX_VERSION_LAG, ((1, code, version),), None),
-    ]
-
-
-def create_record(sequence=1, code=APPLIED, *, agent_index=1, base_version=0, digest=DIGEST):
-    return ManifestRecord(agent_index, sequence, base_version, digest, code)
-
-
-def create_round(round_index, version, *records, adversary_bound=0, next_window_rounds=1):
-    step = Step(version, b"", get_policy_digest(version)) if version else None
-    manifest = encode_manifest(records)
-    return Round(round_index, step, manifest, "", True, 0, adversary_bound, 0, next_window_rounds, 30.0, {})
-
-
-def create_log(*bodies):
-    config = CoordinatorConfig(max_version_lag=MAX_VERSION_LAG, min_accepted_count=1)
-    genesis = Genesis(b"{}", PolicySpec(1, 1, "continuous", (2,), 0, 2, 0.01, 4), config)
-    entries, parent_hash = [], GENESIS_PARENT_HASH
-    for index, body in enumerate(
-        [genesis, Enrolment([Device("a", b""), Device("b", b"")]), *bodies], start=1
-    ):
-        entries.append(encode_entry(Entry(index, parent_hash, b"", 0.0, body)))
-        parent_hash = hash_entry(entries[-1])
-    return entries
-
-
-def list_violations(events, *logs):
-    replica_logs = [ReplicaLog(f"replica-{index}", entries) for index, entries in enumerate(logs)]
-    return check_events([ClientHistory("test", "host", events)], replica_logs).list_violated_promises()
+from tests.history.records import (
+    APPLIED,
+    MAX_VERSION_LAG,
+    OTHER_DIGEST,
+    PENDING,
+    STALE,
+    create_fetch,
+    create_log,
+    create_record,
+    create_round,
+    create_submission,
+    get_policy_digest,
+    list_violations,
+)
 
 
 def create_answer(time, may_act, agent="a"):
@@ -92,10 +52,45 @@ def create_answer(time, may_act, agent="a"):
     ]
 
 
+def create_poll(time, may_act=True, is_rolled_back=False, lease_seconds=96 * 3600, agent="a"):
+    return [
+        RequestSent(time, agent, 1, 0, None, None, ()),
+        PollReplyReceived(time + 1, agent, 1, may_act, is_rolled_back, lease_seconds),
+    ]
+
+
+def create_ramp(step_index, seconds):
+    """Every entry of `create_log` has the same time."""
+    return Rollout(
+        b"", 1.0, ramps=(Ramp({}, 1.0, False, seconds, b"id", step_index, 20),), is_ramp_step=step_index > 0
+    )
+
+
 PERMITTED = [*create_answer(0, True), PermissionChanged(1, "a", True)]
 STOPPED = PERMITTED + create_answer(100, False)
 LEASE_SECONDS = 96 * 3600
+POLLING = [AgentResumed(0, "a"), *PERMITTED]
 CLIENT_CASES = {
+    "poll in time": (POLLING + create_poll(300), []),
+    "late poll": (POLLING + create_poll(400), ["stop_timely"]),
+    "late poll after an absence": ([*POLLING, AgentResumed(400, "a"), *create_poll(400)], []),
+    "firmware without polls": (PERMITTED + create_answer(3600, True), []),
+    "ignored rollback in a poll": (
+        PERMITTED + create_poll(10, is_rolled_back=True) + create_poll(100),
+        ["permission_leased"],
+    ),
+    "ignored stop of a replica without a quorum": (
+        [*PERMITTED, RefusalReceived(5, "a", 1, 1, True), *create_poll(100)],
+        ["permission_leased"],
+    ),
+    "end of a shortened lease": (
+        [*PERMITTED, *create_poll(9, lease_seconds=3600), PermissionChanged(3610, "a", False)],
+        [],
+    ),
+    "action after a shortened lease": (
+        [*PERMITTED, *create_poll(9, lease_seconds=3600), PermissionChanged(3700, "a", False)],
+        ["permission_leased"],
+    ),
     "installation below a served version": (
         [*create_fetch(0, 1, 5), PolicyInstalled(2, "a", 4, "")],
         ["monotonic_versions"],
@@ -173,7 +168,61 @@ def test_client_history_violates_exactly_the_expected_promises(events, expected)
 
 FIRST_ROUND = create_round(0, 1, create_record())
 UNDECIDED = create_submission(0, PENDING)
+PROMOTION = Promotion(StablePolicy(1, 0, 0.0, b""), Step(1, b"", get_policy_digest(1)))
+
+
+def create_promoted_poll(stable_version):
+    return [
+        RequestSent(0, "a", 1, 1, None, None, ()),
+        PollReplyReceived(1, "a", 1, True, False, 3600, stable_version),
+    ]
+
+
 LOG_CASES = {
+    "stable version": (create_promoted_poll(1), [PROMOTION], []),
+    "canary outside its share": (create_promoted_poll(0), [PROMOTION], ["stable_policy"]),
+    "promotion that a reply omits": (create_promoted_poll(-1), [PROMOTION], ["stable_policy"]),
+    "other stable weights": (
+        [*create_promoted_poll(1), StablePolicyInstalled(2, "a", 1, "00")],
+        [PROMOTION],
+        ["version_immutable"],
+    ),
+    "full budget in two hours": (
+        [*PERMITTED, *(TrafficRecorded(t, "a", 300, 300) for t in (1, 3602))],
+        [],
+        [],
+    ),
+    "full budget before and after a restart": (
+        [
+            *PERMITTED,
+            TrafficRecorded(1, "a", 300, 300),
+            PermissionChanged(9, "a", False, True),
+            TrafficRecorded(3500, "a", 1, 300),
+        ],
+        [],
+        ["traffic_bounded"],
+    ),
+    "renewal by a replica that missed a stop": (
+        create_poll(0, False, agent="b") + create_poll(5),
+        [Rollout(b"", 0.0)],
+        ["permission_committed"],
+    ),
+    "renewal by a replica that missed a rollback": (
+        create_poll(0, is_rolled_back=True, agent="b") + create_poll(5),
+        [Rollback(0, Step(1, b"", b""))],
+        ["permission_committed"],
+    ),
+    "outdated stop without a quorum": ([*create_poll(0), RefusalReceived(5, "a", 1, 1, True)], [], []),
+    "configured lease": (
+        create_poll(0, lease_seconds=720_000),
+        [Reconfiguration(CoordinatorConfig(lease_hours=200))],
+        [],
+    ),
+    "lease above the setting": (create_poll(0, lease_seconds=720_000), [], ["lease_duration"]),
+    "ramp in time": (create_poll(0), [create_ramp(0, 20), create_ramp(1, 20)], []),
+    "early ramp step": (create_poll(0), [create_ramp(0, 600), create_ramp(1, 600)], ["ramp_gradual"]),
+    "skipped ramp step": (create_poll(0), [create_ramp(0, 1), create_ramp(2, 1)], ["ramp_gradual"]),
+    "immediate stop during a ramp": (create_poll(0), [create_ramp(0, 600), Rollout(b"", 0.0)], []),
     "stop that the log lost": (create_answer(0, False), [], ["permission_committed"]),
     "permission after another agent's stop": (
         create_answer(0, False) + create_answer(2, True, "b"),

@@ -9,24 +9,25 @@ from fleetgrad.agent.lease import Lease
 from fleetgrad.agent.persistence import Persistence
 from fleetgrad.coordinator import commit, rounds
 from fleetgrad.coordinator.gateway import Gateway
+from fleetgrad.coordinator.outcomes import Outcomes
 from fleetgrad.coordinator.pending import PendingSubmissions
+from fleetgrad.coordinator.permissions import Permissions
 from fleetgrad.protocol.messages import Outcome, OutcomeCode
-from fleetgrad.storage import archive_schema
 from fleetgrad.storage.archive import Archive
-from tests.faults.model import clients
+from fleetgrad.storage.decision_store import _HighestSequences
 from tests.faults.model.schedule import run_fault_schedule
 
 MAX_SEED_COUNT = 40
 
 
 def replace_pending_outcome(monkeypatch, create_outcome):
-    find_pending_outcome = Gateway._find_pending_outcome
+    find_pending_outcome = Outcomes._find_pending_outcome
 
     def find_outcome(gateway, *arguments):
         outcome = find_pending_outcome(gateway, *arguments)
         return outcome and create_outcome(outcome, gateway._committed.state)
 
-    monkeypatch.setattr(Gateway, "_find_pending_outcome", find_outcome)
+    monkeypatch.setattr(Outcomes, "_find_pending_outcome", find_outcome)
 
 
 def acknowledge_before_commit(monkeypatch):
@@ -56,16 +57,13 @@ def read_without_confirmation(monkeypatch):
 
 def apply_twice(monkeypatch):
     """Rely on the gateways to forget decided submissions, which a lagging one has not done."""
-    schema = archive_schema._FORMAT_1_SCHEMA.replace(
-        "(agent_index, sequence)", "(agent_index, sequence) ON CONFLICT IGNORE"
-    )
-    monkeypatch.setattr(archive_schema, "_FORMAT_1_SCHEMA", schema)
+    monkeypatch.setattr(_HighestSequences, "may_be_used", lambda _, keys: keys < 0)
     monkeypatch.setattr(Archive, "find_decided_keys", lambda *_: set())
 
 
 def check_lag_only_on_arrival(monkeypatch):
     """The gateway holds only fresh submissions, and the round trusts it."""
-    accept_submission, select_candidates = Gateway._accept_submission, rounds.select_candidates
+    accept_submission, select_candidates = Outcomes._accept_submission, rounds.select_candidates
 
     def accept_if_fresh(gateway, session, submission, *arguments):
         is_decided = gateway._committed.find_decision(session.agent_index, submission.sequence)
@@ -80,7 +78,7 @@ def check_lag_only_on_arrival(monkeypatch):
         archive.state = state
         return selection
 
-    monkeypatch.setattr(Gateway, "_accept_submission", accept_if_fresh)
+    monkeypatch.setattr(Outcomes, "_accept_submission", accept_if_fresh)
     monkeypatch.setattr(rounds, "select_candidates", select_at_any_lag)
 
 
@@ -112,13 +110,13 @@ def test_seeded_bug_is_found(monkeypatch, seed_bug, expected_promise):
 
 
 def permit_revoked_device(monkeypatch):
-    add_device_settings = Gateway._add_device_settings
+    set_permissions = Permissions.set_permissions
 
-    def add_permission(gateway, exchange, reply):
-        add_device_settings(gateway, exchange, reply)
-        reply.may_act |= exchange.session.is_revoked
+    def add_permission(permissions, rows):
+        set_permissions(permissions, rows)
+        rows["may_act"] |= rows["is_revoked"] & ~rows["body"]["is_poll"]
 
-    monkeypatch.setattr(Gateway, "_add_device_settings", add_permission)
+    monkeypatch.setattr(Permissions, "set_permissions", add_permission)
 
 
 def renew_from_delayed_reply(monkeypatch):
@@ -131,11 +129,8 @@ def renew_from_delayed_reply(monkeypatch):
     monkeypatch.setattr(Lease, "record_reply", forget_stop_time)
 
 
-def need_free_space_for_stop(monkeypatch):
-    write = clients._MemoryStore.write
-    monkeypatch.setattr(
-        clients._MemoryStore, "write", lambda store, *arguments: store.is_full or write(store, *arguments)
-    )
+def keep_saved_lease_at_stop(monkeypatch):
+    monkeypatch.setattr(Persistence, "delete_lease", lambda _: None)
 
 
 def ignore_expiry(monkeypatch):
@@ -149,7 +144,7 @@ def renew_at_restart(monkeypatch):
     def restore_permission(persistence, now):
         restore_state(persistence, now)
         if persistence._sync.installed:
-            persistence._restored_expiry_time = now + 60
+            persistence._lease.expiry_time = now + 60
 
     monkeypatch.setattr(Persistence, "restore_state", restore_permission)
 
@@ -160,7 +155,7 @@ def renew_at_restart(monkeypatch):
         (permit_revoked_device, "permission_committed"),
         (read_without_confirmation, "permission_committed"),
         (renew_from_delayed_reply, "permission_leased"),
-        (need_free_space_for_stop, "permission_leased"),
+        (keep_saved_lease_at_stop, "permission_leased"),
         (ignore_expiry, "permission_leased"),
         (renew_at_restart, "permission_leased"),
     ],

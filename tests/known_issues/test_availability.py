@@ -1,6 +1,5 @@
 import json
 import os
-import signal
 import subprocess
 import sys
 from pathlib import Path
@@ -9,14 +8,10 @@ import pytest
 
 from experiments.starved_cluster import JOB, count_rounds
 from fleetgrad.deployment.local import LocalCluster
-from fleetgrad.server.supervisor.log_file import get_log_path
 from fleetgrad.storage.archive import Archive
-from fleetgrad.storage.commit_log import NoQuorumError
 from tests.cluster.harness import StorageCluster, wait_until
 from tests.cluster.private_network import run_in_private_network
-from tests.cluster.sync_delay import delay_syncs
-from tests.cluster.test_hung_disk import HANG_SECONDS, move_leadership, prepare_repeated_failure
-from tests.cluster.test_membership import A, B, C
+from tests.cluster.test_membership import C
 from tests.cluster.test_slow_backlog import restart_with_backlog
 
 ROOT = Path(__file__).parents[2]
@@ -51,18 +46,3 @@ def test_replica_catches_up_within_five_times_the_transfer_time_of_its_backlog(t
     with StorageCluster(tmp_path / "cluster") as cluster:
         restart_with_backlog(cluster)
         wait_until(lambda: (report := cluster.fetch_reports().get(C)) and report.is_verified_voter, 20)
-
-
-@pytest.mark.xfail(
-    strict=False, raises=NoQuorumError, reason="reset-2: the vote is lost unless the promotion wins a race"
-)
-def test_cluster_commits_if_a_disk_hangs_during_the_rejoin_of_an_intact_member(tmp_path):
-    with StorageCluster(tmp_path / "cluster") as cluster:
-        prepare_repeated_failure(cluster, B)
-        move_leadership(cluster, A)
-        cluster.signal_process(B, "etcd", signal.SIGABRT)
-        wait_until(lambda: "action=rejoin" in get_log_path(cluster.config_paths[B]).read_text())
-        cluster.signal_process(B, "etcd", signal.SIGSTOP)  # It delays the promotion until the disk hangs.
-        with delay_syncs([cluster.list_processes(C)["etcd"].pid], HANG_SECONDS):
-            cluster.signal_process(B, "etcd", signal.SIGCONT)
-            cluster.commit_entries(5, [A, B], timeout_seconds=25)

@@ -7,6 +7,7 @@ import numpy as np
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.estimation.hashing import derive_keys, derive_member_keys, draw_uniform
+from fleetgrad.learning.defence.monitor import RECOVERY_VERSIONS
 from fleetgrad.learning.evaluation import evaluate_returns
 from fleetgrad.learning.factory import create_basis, create_learner
 from fleetgrad.learning.interface import GradientBatch, StepContext
@@ -58,9 +59,8 @@ class GroupedTask(TrackingTask):
         is_rare = member_indexes % 20 == 19
         observations[..., 1] = 2 * is_rare
         fractions = draw_uniform(derive_member_keys(0, population, member_indexes), 1)[0]
-        gains = (
-            np.interp(fractions, (-1, 1), self.simulator_ranges["gain"]) if population == "simulator" else 0.5
-        )
+        low, high = self.simulator_ranges["gain"]
+        gains = low + (high - low) * (fractions + 1) / 2 if population == "simulator" else 0.5
         return TrackingEpisodes(observations, np.where(is_rare, -gains, gains))
 
 
@@ -134,6 +134,17 @@ class Fleet:
             result = self.learner.compute_step(self.context, batch)
             self.commit_step(result, rotation_rounds)
         return result
+
+    def train_with_random_weights(self):
+        """Randomize each new version, and return the first result that is a rollback."""
+        self.train_policy(1)
+        intact = self.versions[self.context.parent_version]
+        for _ in range(RECOVERY_VERSIONS + 1):
+            deltas = self.rng.integers(-32, 33, (4, self.basis.spec.block_size), np.int32)
+            self.versions[self.context.parent_version] = intact.add_deltas(dict(enumerate(deltas)))
+            if (result := self.train_policy(1)).rollback_version is not None:
+                return result
+        raise AssertionError(f"no rollback after {RECOVERY_VERSIONS=}")
 
     def evaluate_return(self, version=None):
         parameters = self.basis.reconstruct(self.versions[version or self.context.parent_version])

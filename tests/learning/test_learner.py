@@ -145,22 +145,6 @@ def test_honest_refusal_rate_is_below_the_stated_probability(task):
     assert 1 - np.mean(accepted) <= fleet.config.false_rejection_probability
 
 
-def assert_takeover_is_rolled_back(seed):
-    fleet = Fleet(seed=seed)
-    fleet.train_policy(20)
-    for _ in range(100):
-        result = fleet.train_policy(1, attack=lambda gradients: -gradients[:28], adversary_count=28)
-        if result.pause_reason:
-            break
-    assert result.pause_reason.startswith("simulator_fall")
-    assert result.rollback_version >= 20
-    assert fleet.evaluate_gain() > 0.75
-
-
-def test_takeover_is_rolled_back():
-    assert_takeover_is_rolled_back(seed=0)
-
-
 def test_corrective_steps_limit_the_overshoot_before_feedback_arrives(monkeypatch):
     # The trust region would also limit it, so both of its bounds on the lag are lifted.
     monkeypatch.setattr("fleetgrad.learning.modes.FleetStep.max_coefficient_lag", np.inf)

@@ -31,11 +31,13 @@ def is_trusted(job):
         [],
         [PENDULUM],
         [PENDULUM, "environment.member_options.g=[8, 12]"],
+        [PENDULUM, "environment.member_options.g=[8, 12]", "environment.simulator.ranges.g=[2, 9]"],
+        [PENDULUM, "environment.options.g=10", "environment.simulator.ranges.g=[2, 9]"],
         [VALVE, "environment.options.declares_ranges=true"],
         [VALVE, "environment.simulator.is_exact=true"],
     ],
 )
-def test_job_whose_simulator_covers_the_fleet_gets_trusted_steps(overrides):
+def test_job_with_ranges_or_an_exact_simulator_gets_trusted_steps(overrides):
     job = load_scenario(None, overrides).job
     assert is_trusted(job)
     check_job_margin(job)
@@ -63,13 +65,10 @@ def test_job_without_trusted_steps_is_refused_unless_it_waives_the_margin(overri
     ("overrides", "remedy"),
     [
         (["learning.fleet_weight=10"], "learning.fleet_weight=1"),
-        *(
-            (
-                [PENDULUM, option, "environment.simulator.ranges.g=[2, 9]"],
-                "environment.simulator.ranges.g=[8, 12]",
-            )
-            for option in ("environment.member_options.g=[8, 12]", "environment.options.g=10")
-        ),
+        (["learning.algorithm=unfiltered"], "learning.algorithm=default"),
+        (["coordinator.max_adversary_fraction=0"], "coordinator.max_adversary_fraction=0.2"),
+        (["coordinator.max_adversary_fraction=0.19"], "coordinator.max_adversary_fraction=0.3"),
+        (["coordinator.bound_failure_probability=0.9"], "coordinator.bound_failure_probability=0.05"),
     ],
 )
 def test_job_whose_settings_void_the_margin_is_refused_unless_it_waives_it(overrides, remedy):
@@ -77,11 +76,6 @@ def test_job_whose_settings_void_the_margin_is_refused_unless_it_waives_it(overr
         check_job_margin(load_scenario(None, overrides).job)
     for override in (remedy, "learning.requires_margin=false"):
         check_job_margin(load_scenario(None, [*overrides, override]).job)
-
-
-def test_unfiltered_job_is_accepted_with_a_warning(caplog):
-    check_job_margin(load_scenario(None, ["learning.algorithm=unfiltered"]).job)
-    assert "no margin" in caplog.text
 
 
 def read_stored_job(job, is_from_earlier_release=False):

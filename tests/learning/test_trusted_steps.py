@@ -21,23 +21,11 @@ def reverse_rare_group(gradients):
     return -gradients[[19, 39] * 4]
 
 
-def negate_majority(gradients):
-    return -gradients[:28]
-
-
 def evaluate_rare_gain(fleet):
     parameters = fleet.basis.reconstruct(fleet.versions[fleet.context.parent_version])
     return (
         1 + 3 * evaluate_returns(fleet.basis.spec, parameters, fleet.task, RARE_MEMBERS, RARE_MEMBERS).mean()
     )
-
-
-def train_until_rollback(fleet):
-    for _ in range(100):
-        result = fleet.train_policy(1, attack=negate_majority, adversary_count=28)
-        if result.rollback_version is not None:
-            return result
-    pytest.fail("no rollback in 100 rounds")
 
 
 def oppose_rare_group(fleet, gradients):
@@ -81,8 +69,15 @@ def compute_shifted_range_error_ratio(round_count, seed=0):
     return (1 - federated.evaluate_gain()) / learner_error
 
 
-def test_fleet_corrects_shifted_ranges():
-    assert compute_shifted_range_error_ratio(round_count=30) < 0.6
+@pytest.mark.slow
+def test_fleet_halves_the_error_of_shifted_ranges_in_20_rounds():
+    assert compute_shifted_range_error_ratio(round_count=20) < 0.5
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(8))
+def test_fleet_corrects_shifted_ranges(seed):
+    assert compute_shifted_range_error_ratio(round_count=30, seed=seed) < 0.6
 
 
 def test_learner_alone_ignores_the_rows_but_the_default_applies_them():
@@ -94,12 +89,6 @@ def test_learner_alone_ignores_the_rows_but_the_default_applies_them():
             for sign in (1, -1)
         ]
         assert np.array_equal(*deltas) == (fleet_weight == 0)
-
-
-def test_adversarial_majority_does_not_stop_training():
-    fleet = Fleet(GroupedTask())
-    fleet.train_policy(20, attack=negate_majority, adversary_count=28, rotation_rounds=10)
-    assert fleet.evaluate_gain() > 0.8
 
 
 def assert_failover_changes_no_version(state_size_limit):
@@ -154,23 +143,23 @@ def test_loss_bound_holds_if_a_few_episodes_have_most_of_the_loss(sigma):
 def test_only_a_repeated_rollback_requires_an_operator():
     fleet = Fleet(min_step_fraction=1)
     fleet.train_policy(10)
-    assert not train_until_rollback(fleet).requires_operator
-    assert train_until_rollback(fleet).requires_operator
+    assert not fleet.train_with_random_weights().requires_operator
+    assert fleet.train_with_random_weights().requires_operator
 
     version = fleet.context.parent_version
     later_version = version + REPEATED_ROLLBACK_VERSIONS
     fleet.versions |= dict.fromkeys(range(version, later_version + 1), fleet.versions[version])
     fleet.context = replace(fleet.context, parent_version=later_version)
-    assert not train_until_rollback(fleet).requires_operator
+    assert not fleet.train_with_random_weights().requires_operator
 
 
 def test_repeated_rollback_restores_the_trusted_version_and_not_the_safe_one():
     fleet = Fleet(min_step_fraction=1)
     fleet.train_policy(10)
-    train_until_rollback(fleet)
+    fleet.train_with_random_weights()
     state = decode_optimizer_state(fleet.context.optimizer_state, fleet.context.parent_version)
     assert 0 < state.trusted_version < state.safe_version
-    assert train_until_rollback(fleet).rollback_version == state.trusted_version
+    assert fleet.train_with_random_weights().rollback_version == state.trusted_version
 
 
 @pytest.mark.parametrize(("trusted_return", "expected_version"), [(-1.0, 5), (-3.0, 2)])

@@ -1,5 +1,6 @@
 import contextlib
 import random
+from dataclasses import replace
 from itertools import accumulate
 
 import pytest
@@ -27,7 +28,8 @@ def generate_schedules(draw):
     return messages.Schedule(round_index, *timing, tuple(accumulate(gaps, initial=round_index))[1:])
 
 
-REQUESTS = st.builds(
+STOP_TOKENS = st.binary(max_size=messages.MAX_STOP_TOKEN_SIZE)
+REQUESTS_WITHOUT_SECTIONS = st.builds(
     messages.Request,
     generate_bytes(4),
     U32,
@@ -39,8 +41,11 @@ REQUESTS = st.builds(
     st.lists(st.builds(messages.Query, U32, generate_bytes(8)), max_size=4).map(tuple),
     recovers_sequence=st.booleans(),
 )
+REQUESTS = REQUESTS_WITHOUT_SECTIONS | st.builds(
+    replace, REQUESTS_WITHOUT_SECTIONS, has_sections=st.just(True), stop_token=STOP_TOKENS
+)
 REPLIES = st.builds(
-    messages.Refusal, st.sampled_from(messages.RefusalReason), generate_bytes(8), U32
+    messages.Refusal, st.sampled_from(messages.RefusalReason), generate_bytes(8), U32, STOP_TOKENS
 ) | st.builds(
     messages.Reply,
     generate_bytes(8),
@@ -55,7 +60,36 @@ REPLIES = st.builds(
         messages.UpdatePart, U64, U64, generate_bytes(16), st.just(9), st.integers(0, 8), st.binary()
     ),
     st.booleans(),
+    stop_token=STOP_TOKENS,
 )
+
+
+def remove_section_list(request_data):
+    if not request_data[25] & 64:
+        return request_data
+    offset = 28
+    for _ in range(request_data[27]):
+        offset += 3 + int.from_bytes(request_data[offset + 1 : offset + 3], "little")
+    return request_data[:27] + request_data[offset:]
+
+
+@given(REQUESTS | REPLIES, st.lists(st.tuples(st.integers(128, 255), st.binary(max_size=300)), max_size=4))
+def test_unknown_sections_are_skipped(message, sections):
+    message = replace(message, stop_token=b"token")
+    if isinstance(message, messages.Request):
+        message.has_sections = True
+        data, decode, offset = codec.encode_request(message), codec.decode_request, 27
+    else:
+        data, decode = codec.encode_reply(message), codec.decode_reply
+        offset = 33 if isinstance(message, messages.Reply) else 13
+    encoded = b"".join(bytes([kind]) + len(body).to_bytes(2, "little") + body for kind, body in sections)
+    assert decode(data[:offset] + bytes([len(sections) + 1]) + encoded + data[offset + 1 :]) == message
+
+
+def test_oversized_stop_token_is_rejected():
+    token = bytes(messages.MAX_STOP_TOKEN_SIZE + 1)
+    with pytest.raises(codec.DecodeError, match="stop_token of 17 bytes"):
+        codec.decode_request(codec.encode_request(messages.Request(bytes(4), 1, stop_token=token)))
 
 
 @given(REQUESTS, st.integers(0, 50))
@@ -87,7 +121,9 @@ def test_fuzzed_messages_raise_only_decode_errors(data, seed):
         mutated = bytes(mutated)
         with contextlib.suppress(codec.DecodeError):
             # The encoding is canonical, so a submission has exactly one digest.
-            assert codec.encode_request(codec.decode_request(mutated)).ljust(len(mutated), b"\0") == mutated
+            encoded = codec.encode_request(codec.decode_request(mutated))
+            expected = remove_section_list(mutated)
+            assert remove_section_list(encoded).ljust(len(expected), b"\0") == expected
         for decode in (codec.decode_reply, codec.split_datagrams, lambda data: decode_update(data, 8, 4)):
             with contextlib.suppress(codec.DecodeError, UpdateDecodeError):
                 decode(mutated)

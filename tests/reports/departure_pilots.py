@@ -18,15 +18,16 @@ def list_arms(pilot):
     return [np.flatnonzero(pilot.is_acting[:, -1] == arm).tolist() for arm in (True, False)]
 
 
-def remove_large_acting_homes(seed, command, large_count):
+def remove_large_acting_homes(seed, command, large_count, is_exported=True):
     """One command removes the large acting homes and as many ordinary control homes."""
     pilot = start_pilot(seed=seed)
     acting, control = list_arms(pilot)
     indexes = [index for index in acting if index < large_count]
     pilot.effect_kw[:] = 0
     pilot.control_kw[:large_count] += 8
-    pilot.remove_devices(7, indexes + control[len(control) - len(indexes) :], command)
-    return pilot.create_report(9), 0
+    indexes += control[len(control) - len(indexes) :]
+    pilot.remove_devices(7, indexes, command)
+    return pilot.create_report(9, absent_indexes=() if is_exported else indexes), 0
 
 
 def exclude_hospitals(seed, command, count):
@@ -67,6 +68,11 @@ def raise_label(seed, count, extra_kw):
 
 
 PILOT_KINDS = [
+    *(
+        partial(remove_large_acting_homes, command=command, large_count=count, is_exported=False)
+        for command in ("revoke", "label", "lower_share")
+        for count in (16, 80)
+    ),
     *(
         partial(remove_large_acting_homes, command=command, large_count=count)
         for command in ("revoke", "label", "lower_share")

@@ -37,8 +37,11 @@ def test_raised_share_of_a_few_ordinary_homes_leaves_the_report_reliable():
 
 @pytest.mark.parametrize("command", ["revoke", "label", "lower_share"])
 @pytest.mark.parametrize("large_count", [16, 80])
-def test_removal_of_large_acting_homes_with_as_many_control_homes_is_no_saving(command, large_count):
-    report, _ = departure_pilots.remove_large_acting_homes(0, command, large_count)
+@pytest.mark.parametrize("is_exported", [True, False])
+def test_removal_of_large_acting_homes_with_as_many_control_homes_is_no_saving(
+    command, large_count, is_exported
+):
+    report, _ = departure_pilots.remove_large_acting_homes(0, command, large_count, is_exported)
     difference = report.metrics["energy_kwh"].difference
     assert difference.low < 0 < difference.high
 

@@ -57,12 +57,12 @@ def format_day(template, header="meter,start,kwh"):
         ("meter,start,kwh\n", "no rows below the header|cannot read the rows"),
         ("a,2026-11-01 05:00,2\n" + format_day("z,{},1"), "line 1: .* above the header"),
         *(
-            (format_day("a,{},1") + "\n" + format_day("b,{},1", header), f"line 26: the {kind}.* differs")
-            for header, kind in (
-                ("meter,start (UTC),kwh", "header"),
-                ("meter,end,kwh", "header"),
-                ("Times in UTC\nmeter,start,kwh", "title"),
-                ("Unit,Wh\nmeter,start,kwh", "title"),
+            (format_day("a,{},1") + "\n" + format_day("b,{},1", header), message)
+            for header, message in (
+                ("meter,start (UTC),kwh", "line 26: the header differs"),
+                ("meter,end,kwh", "line 26: the header differs"),
+                ("meter,start,Wh", "line 26: the header differs"),
+                ("Times in UTC\nmeter,start,kwh", "names the zone utc"),
             )
         ),
         (format_day("a,{},1,UTC", "meter,start,kwh,"), "'UTC' has no header"),
@@ -410,101 +410,12 @@ def test_total_in_the_title_does_not_conflict_with_the_unit_in_the_header(read_t
     ],
 )
 def test_power_in_the_title_is_not_read_as_energy(read_text, title):
-    with pytest.raises(InputError, match=r"no energy unit|state the rows' unit"):
+    with pytest.raises(InputError, match="no energy unit"):
         read_text(f"{title}\nmeter,start,value\na,2026-07-14 00:00,1\na,2026-07-14 00:30,2")
 
 
-def test_only_a_stated_power_unit_makes_joined_tables_differ(read_text):
-    def join_tables(title):
-        return f"Unit,KWH\n{format_day('a,{},1')}\n{title}\n{format_day('b,{},1')}"
-
-    with pytest.raises(InputError, match="differs from the first table's"):
-        read_text(join_tables("Unit,KW"))
-    assert read_text(join_tables("Solar 5 kW")).names == ["a", "b"]
-
-
-@pytest.mark.parametrize(
-    "line", ["Unit of measure,KW", "Unit of measure,MW", "Channel 1 kW", "Channel,W", "Measured: kilowatts"]
-)
-def test_any_power_in_a_title_needs_the_unit_of_the_rows(read_text, line):
-    text = f"Usage in kWh\n{line}\nmeter,start,value\na,2026-07-14 00:00,1\na,2026-07-14 00:30,2"
-    with pytest.raises(InputError, match="state the rows' unit"):
-        read_text(text)
-    assert read_text(text.replace("value", "kwh")).names == ["a"]
-
-
-@pytest.mark.parametrize("title", ["Values shown as KW", "Unit of measure,MW"])
-def test_power_in_capitals_makes_joined_tables_differ(read_text, title):
-    with pytest.raises(InputError, match="differs from the first table's"):
-        read_text(format_titled_table("Site 1", "a") + format_titled_table(title, "b"))
-
-
-def format_titled_table(title, meter, column="value"):
-    rows = f"{meter},2026-07-14 00:00,1\n{meter},2026-07-14 00:30,2\n"
-    return f"Usage in kWh\n{title}\nmeter,start,{column}\n{rows}"
-
-
-@pytest.mark.parametrize(
-    "title",
-    ["Channel 1 kW", "Unit of measure,kilowatts", "Channel,1 (kW)", "Customer: Bakery; values shown as KW"],
-)
-def test_power_in_a_later_title_needs_the_unit_of_the_rows(read_text, title):
-    text = format_titled_table("Site 1", "a") + format_titled_table(title, "b")
-    with pytest.raises(InputError, match="differs from the first table's"):
-        read_text(text)
-    assert read_text(text.replace("value", "kwh")).names == ["a", "b"]
-
-
-@pytest.mark.parametrize("column", ["value", "kwh"])
-@pytest.mark.parametrize(
-    "title", ["Name,TRADING AS KW PLUMBING", "Address,12 W Main St", "Name,Watts Bakery"]
-)
-def test_name_or_address_is_not_a_power(read_text, title, column):
-    for first_title, second_title in [(title, "Site 2"), ("Site 1", title)]:
-        text = format_titled_table(first_title, "a", column) + format_titled_table(second_title, "b", column)
-        assert read_text(text).names == ["a", "b"]
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="heading-1: an amount may be a channel's number")
-def test_power_in_a_footer_is_not_the_unit_of_a_table(read_text):
-    assert read_text(format_titled_table("Site 1", "a") + "Peak demand 4.2 kW\n").names == ["a"]
-
-
-@pytest.mark.parametrize("title", ["Name,WH BAKERY", "Name,CITY (KW) REALTY", 'Address,"40 DOCK RD, WH 3"'])
-def test_later_name_or_address_does_not_contradict_the_unit_of_the_header(read_text, title):
-    text = format_titled_table("Site 1", "a", "kwh") + format_titled_table(title, "b", "kwh")
-    assert read_text(text).names == ["a", "b"]
-
-
-@pytest.mark.xfail(strict=True, raises=InputError, reason="preamble-2, preamble-3: W may be the unit")
-@pytest.mark.parametrize("title", ['Address,"Suite 4, 12 W Main St"', "Site,12 W Main St"])
-def test_other_addresses_are_not_a_power(read_text, title):
-    assert read_text(format_titled_table("Site 1", "a") + format_titled_table(title, "b")).names == ["a", "b"]
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="preamble-6: the line is skipped")
-@pytest.mark.parametrize("title", ["Customer: Bakery - values shown as KW", "Channel,1 (kilowatts)"])
-def test_power_after_a_name_or_a_number_is_refused(read_text, title):
-    with pytest.raises(InputError):
-        read_text(format_titled_table("Site 1", "a") + format_titled_table(title, "b"))
-
-
-@pytest.mark.parametrize("title", ["Customer usage in kW", "Customer usage in Wh"])
-def test_later_title_that_begins_with_customer_is_not_a_name(read_text, title):
-    with pytest.raises(InputError, match="differs from the first table's"):
-        read_text(format_titled_table("Site 1", "a", "kwh") + format_titled_table(title, "b", "kwh"))
-
-
-@pytest.mark.parametrize(
-    "label",
-    [
-        "Address Line 1,",
-        "Name    : ",
-        pytest.param(
-            "Name of customer,", marks=pytest.mark.xfail(strict=True, raises=InputError, reason="delimiter-1")
-        ),
-    ],
-)
-def test_other_labels_of_a_customer_are_recognized(read_text, label):
-    text = format_titled_table("Site 1", "a", "kwh") + format_titled_table(f"{label}WH BAKERY", "b", "kwh")
-    assert read_text(text).names == ["a", "b"]
+@pytest.mark.parametrize("column", ["start", "end"])
+def test_single_longer_interval_counts_as_missing(read_text, column):
+    readings = read_text(format_intervals(column, a=([15] * 40 + [60]) * 3 + [15] * 40))
+    assert np.nanmax(readings.energy_kwh) == 0.25
+    assert readings.implausible_kwh[0].tolist() == [1] * 3

@@ -30,6 +30,9 @@ def test_export_time_does_not_hide_another_zone(tmp_path, zone, separator):
         "MDT or MST",
         "Mountain Time (MST/MDT)",
         "MST in winter and MDT in summer",
+        "MST, MDT",
+        "America/Denver (MST)",
+        "Mountain Standard Time or Mountain Daylight Time",
     ],
 )
 def test_pair_of_seasonal_abbreviations_is_accepted(tmp_path, zones):

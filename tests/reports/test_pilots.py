@@ -79,11 +79,12 @@ class Pilot:
             monkeypatch.setattr(rollout_commands, "AdminClient", lambda _: client)
             return rollout_commands._read_rollout(None).history
 
-    def create_report(self, first_day=0, end_day=DAY_COUNT):
+    def create_report(self, first_day=0, end_day=DAY_COUNT, absent_indexes=()):
         hours = HOURS[int(24 * first_day) : int(24 * end_day)]
         energies = (self.control_kw + self.is_acting * self.effect_kw)[:, hours].astype(np.float32)
-        readings = screen_readings(MeterReadings(self.names, FIRST_TIME + 3600.0 * hours, 3600, energies))
-        experiment = find_experiment(self.read_history(), self.names, *readings.find_period())
+        names, energies = (np.delete(values, list(absent_indexes), 0) for values in (self.names, energies))
+        readings = screen_readings(MeterReadings(names.tolist(), FIRST_TIME + 3600.0 * hours, 3600, energies))
+        experiment = find_experiment(self.read_history(), readings.names, *readings.find_period())
         return create_report(readings, experiment, UTC, None, None)
 
 

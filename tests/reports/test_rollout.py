@@ -160,7 +160,7 @@ def test_command_reports_exact_values_and_writes_a_plot(tmp_path, monkeypatch):
     for name, text in files.items():
         (tmp_path / name).write_text(text)
     application = create_application()
-    add_report_command(application, lambda directory: CommittedRollout(history, None, None))
+    add_report_command(application, lambda *_: CommittedRollout(history, None, None))
 
     def run(*arguments):
         return CliRunner().invoke(application, ["meters.csv", *arguments], catch_exceptions=False)

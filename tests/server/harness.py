@@ -18,7 +18,7 @@ from fleetgrad.coordinator.entries import Device
 from fleetgrad.policy.quantizer import encode_gradient
 from fleetgrad.protocol.codec import decode_reply, encode_request, split_datagrams
 from fleetgrad.protocol.envelope import SessionKeys, compute_agent_id, derive_public_key
-from fleetgrad.protocol.messages import Query, Reply, Request, Submission
+from fleetgrad.protocol.messages import PollReply, Query, Reply, Request, Submission
 from fleetgrad.storage.commit_log import NoQuorumError
 from tests.cluster.harness import wait_until
 
@@ -26,7 +26,7 @@ TIMEOUT_SECONDS = 90
 # One submission makes a version, and every agent has a slot in every round.
 JOB = JobConfig(
     policy=PolicyConfig(hidden_sizes=(16,), block_count=4),
-    learning=LearningConfig(algorithm="unfiltered"),
+    learning=LearningConfig(algorithm="unfiltered", requires_margin=False),
     coordinator=CoordinatorConfig(
         round_seconds=0.2,
         rotation_versions=10_000,
@@ -133,7 +133,9 @@ class WireDevice:
         return None
 
     def wait_for_reply(self, replica, **fields):
-        return wait_until(lambda: isinstance(reply := self.send_request(replica, **fields), Reply) and reply)
+        return wait_until(
+            lambda: isinstance(reply := self.send_request(replica, **fields), Reply | PollReply) and reply
+        )
 
     def query_outcome(self, replica, submission):
         query = Query(submission.sequence, submission.compute_digest())

@@ -4,26 +4,34 @@ import contextlib
 import os
 import shutil
 import sqlite3
+import tempfile
+import threading
 import time
+from pathlib import Path
 from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 
 from fleetgrad import __version__
-from fleetgrad.config.replica import ClusterLayout
-from fleetgrad.coordinator.entries import Round, Step
+from fleetgrad.config.replica import ClusterLayout, load_replica_config
+from fleetgrad.coordinator.entries import Rollback, Round, Step
 from fleetgrad.coordinator.manifest import encode_manifest
 from fleetgrad.coordinator.state import create_entry
-from fleetgrad.deployment import restore
 from fleetgrad.deployment.addresses import plan_addresses
-from fleetgrad.deployment.creation import create_cluster
+from fleetgrad.deployment.creation import create_cluster, upload_log
+from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.changes.writes import plan_write
 from fleetgrad.server.admin.client.transport import AdminTransport
 from fleetgrad.server.admin.queries.device_queries import query_devices
 from fleetgrad.server.admin.queries.log_queries import answer_log_query
-from fleetgrad.server.tls import SERVER_KEY_FILE
+from fleetgrad.server.devices.queries import has_labelled_device
+from fleetgrad.server.devices.summary import summarize_rollout
+from fleetgrad.server.devices.table import DeviceTable
+from fleetgrad.server.repository_setup import describe_deployment
+from fleetgrad.server.tls import SERVER_KEY_FILE, load_server_private_key
 from fleetgrad.storage.archive import Archive
 from tests.server.harness import JOB, run_command
 
@@ -32,12 +40,15 @@ class ArchiveCluster:
     """`intercept(request, answer)` stands for the network: it may delay, repeat or lose `answer(request)`."""
 
     def __init__(self, root, monkeypatch, **policy_settings):
-        self.root, self._monkeypatch, self._restore_count = root, monkeypatch, 0
+        self.root, self._restore_count, self.uploads_log = root, 0, True
+        self._archive_lock = threading.RLock()
         self.intercept = lambda request, answer: answer(request)
         policy = msgspec.structs.replace(JOB.policy, initial_schedule="none", **policy_settings)
         create_cluster(root / "original", msgspec.structs.replace(JOB, policy=policy), plan_addresses())
         self.operators = [shutil.copytree(root / "original" / "administrator", root / name) for name in "ab"]
-        self._open_cluster(root / "original")
+        self.open_cluster(root / "original")
+        self.repository_url = self.archive.state.repository.url
+        shutil.copy(ClusterLayout(self.directory).recovery_key_path, root)
         monkeypatch.setattr(AdminTransport, "send_request", self._send_request)
 
     def _send_request(self, request, schema, timeout_seconds=None):
@@ -46,33 +57,59 @@ class ArchiveCluster:
             return response
         return msgspec.msgpack.decode(msgspec.msgpack.encode(response), type=schema)
 
-    def _open_cluster(self, directory):
+    def open_cluster(self, directory):
+        self.directory = directory
         replica_directory = ClusterLayout(directory).get_replica_config_path("replica-0").parent
         self._credentials = next(replica_directory.rglob(SERVER_KEY_FILE)).parent
         self.archive = Archive(next(replica_directory.rglob("*.sqlite")))
         self.public_key = derive_public_key((self._credentials / SERVER_KEY_FILE).read_bytes())
 
+    def upload_log(self):
+        config = load_replica_config(self._credentials.with_name("replica.toml"))
+        if self.uploads_log:
+            upload_log(self.archive, load_server_private_key(config), describe_deployment(config))
+
     def answer_request(self, request):
+        with self._archive_lock:  # an enrolment sends requests from several threads
+            return self._answer_request(request)
+
+    def _answer_request(self, request):
         request = msgspec.msgpack.decode(msgspec.msgpack.encode(request), type=api.Request)
         if isinstance(request, api.WriteRequest):
             plan = plan_write(self.archive, request)
             self.archive.append_entries([plan.entry] if plan.entry else [])
             return plan.result
+        if isinstance(request, api.ConfirmLog):
+            self.upload_log()
+            return documents.Confirmation(None)
         if isinstance(request, api.GetServerKey):
-            return documents.ServerKey(self.public_key, b"", "")
+            keys = self.archive.state.keys
+            return documents.ServerKey(
+                self.public_key, b"", "", keys and keys.root, keys.current.generation if keys else 0
+            )
+        if isinstance(request, api.GetMembership):
+            return load_replica_config(self._credentials.with_name("replica.toml")).resolve_membership(None)
         if isinstance(request, api.GetStatus):
             replicas = [SimpleNamespace(name="replica-0", release=__version__)]
             return SimpleNamespace(replicas=replicas, job_index=self.archive.state.job_index)
+        if isinstance(request, api.SummarizeRollout):
+            return self._query_table(lambda view: summarize_rollout(self.archive, view))
+        if isinstance(request, api.HasLabelledDevice):
+            return self._query_table(lambda view: has_labelled_device(view.permissions, request.labels))
         return (answer_log_query if isinstance(request, api.LogQuery) else query_devices)(
             self.archive, request
         )
 
+    def _query_table(self, query):
+        """The cluster has no gateway, so its device table follows from the log alone."""
+        with tempfile.TemporaryDirectory() as directory:
+            table = DeviceTable(Path(directory), "", "replica-0", {"replica-0": 0})
+            table.follow_log(self.archive)
+            with table.open_view(1.0) as view:
+                return query(view)
+
     def run_command(self, *arguments, operator=0):
-        """Operator 1 has another account, so a restore does not find the copies of its receipts."""
-        with self._monkeypatch.context() as patch:
-            if operator == 1:
-                patch.setenv("XDG_STATE_HOME", str(self.root / "other-account"))
-            return run_command(self.operators[operator], *arguments)
+        return run_command(self.operators[operator], *arguments)
 
     def write_devices(self, site_by_name):
         rows = [f"{name},{os.urandom(32).hex()},{site}" for name, site in site_by_name.items()]
@@ -90,22 +127,33 @@ class ArchiveCluster:
         manifest = encode_manifest([])
         self.append_body(Round(state.round_index, step, manifest, "", True, 0, 0, 0, window_rounds, 1.0, {}))
 
+    def change_weights(self, deltas=None):
+        state = self.archive.state
+        deltas = deltas or {0: np.ones(state.spec.block_size, np.int32)}
+        digest = self.archive.get_coefficients(state.version).add_deltas(deltas).digest
+        self.append_body(Rollback(0, Step(state.version + 1, encode_update(deltas), digest)))
+        return state.version + 1
+
     def create_backup(self, name="backup"):
         directory = shutil.copytree(self._credentials, self.root / name)
         with contextlib.closing(sqlite3.connect(directory / "archive.sqlite")) as connection:
             self.archive.connection.backup(connection)
         return directory
 
-    def restore_backup(self, backup_directory, *options, operators=(0, 1), directory=None):
-        """Continue as the restored cluster. Restores are a minute apart, as starting a cluster takes time."""
+    def restore_backup(self, source, *options, directory=None):
+        """Continue as the restored cluster."""
         self._restore_count += 1
-        clock = SimpleNamespace(time=lambda: time.time() + 60 * self._restore_count)
-        self._monkeypatch.setattr(restore, "time", clock)
         directory = directory or self.root / f"restored-{self._restore_count}"
-        receipts = [text for index in operators for text in ("--receipts", self.operators[index])]
-        report = run_command(directory, "backup", "restore", backup_directory, *receipts, *options)
-        self._open_cluster(directory)
+        report = run_command(directory, "backup", "restore", source, *options)
+        self.open_cluster(directory)
         return report
+
+    def restore_repository(self, *options, directory=None):
+        options = "--recovery-key", self.root / "recovery.key", *options
+        return self.restore_backup(self.repository_url, *options, directory=directory)
+
+    def take_over(self, *options, directory=None):
+        return self.restore_repository("--take-over", *options, directory=directory)
 
     def read_state(self):
         """Return every device by name, and the exclusions."""

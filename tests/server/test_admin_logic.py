@@ -15,7 +15,7 @@ from fleetgrad.coordinator.entries import (
     decode_entry,
     encode_entry,
 )
-from fleetgrad.coordinator.rollback import create_restore, create_rollback
+from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.deployment.verification import verify_log
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api
@@ -23,7 +23,7 @@ from fleetgrad.server.admin.changes import devices, writes
 from fleetgrad.server.admin.monitoring.events import EventHistory
 from fleetgrad.server.admin.monitoring.returns import MAX_POINT_COUNT, sample_versions
 from fleetgrad.server.admin.monitoring.round_statistics import RoundStatistics
-from tests.coordinator.harness import OUTLIER_VALUE, Coordinator
+from tests.coordinator.harness import OUTLIER_VALUE, Coordinator, create_restore
 
 PRIME = 2**255 - 19
 ORDER_EIGHT_POINTS = (
@@ -163,7 +163,7 @@ def test_automatic_rollback_stays_among_the_events_after_many_others(coordinator
 
 def test_return_samples_hold_the_current_version_across_pauses_and_a_restore(coordinator):
     coordinator.close_round()
-    coordinator.commit(create_restore(coordinator.archive, 5.0))
+    coordinator.commit(create_restore(coordinator.archive, 5000))
     coordinator.close_round()
     assert [version for _, version in sample_versions(coordinator.archive)] == [0, 0, 1, 2, 3, 3, 5000, 5000]
     coordinator.commit_versions(200)

@@ -21,6 +21,8 @@ from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.protocol.messages import DeviceFault, DeviceSettings, Fetch, OutcomeCode
+from fleetgrad.server.admin.api import GetServerKey
+from fleetgrad.server.admin.documents import ServerKey
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.tls import load_server_private_key
 from fleetgrad.storage.archive import DamagedArchiveError
@@ -101,12 +103,12 @@ def test_invalid_row_is_named_and_nothing_is_enrolled(run, admin, tmp_path, row,
 
 def test_enrolment_keeps_the_labels_for_which_the_file_has_no_column(run, admin, tmp_path):
     admin.enrol_devices(
-        [Device("labelled", os.urandom(32), {"site": "Bonn", "firmware": "2.1", "zone": "4"})]
+        [Device("labelled", os.urandom(32), {"site": "Mainz", "firmware": "2.1", "zone": "4"})]
     )
     run("agents", "enrol", write_csv(tmp_path, "name,firmware,zone\nlabelled,2.2,\n"))
     rotated = write_csv(tmp_path, f"name,public_key\nlabelled,{os.urandom(32).hex()}\n")
     run("agents", "enrol", rotated, "--replace-keys")
-    assert admin.get_device("labelled").labels == {"site": "Bonn", "firmware": "2.2"}
+    assert admin.get_device("labelled").labels == {"site": "Mainz", "firmware": "2.2"}
 
 
 @pytest.mark.parametrize("name", ["Total", "TOTAL:", "Grand Total", "Bonn subtotal", "Total (2)", "Sum"])
@@ -155,7 +157,7 @@ def test_generated_key_works_until_it_is_rotated_and_is_never_logged(run, admin,
     WireDevice(admin, name, new_key).wait_for_reply(replica, fetch=Fetch(0))
     assert old_device.send_request(replica, fetch=Fetch(0)) is None
 
-    admin.get_server_key(includes_private_key=True)
+    admin.send_as_replica(GetServerKey(includes_private_key=True), ServerKey)
     logs = "".join(log.read_text() for log in cluster.layout.directory.glob("*/replica.log"))
     assert "exported the server key" in logs
     for key in (identity.private_key, new_key, load_server_private_key(cluster.configs[replica.name])):

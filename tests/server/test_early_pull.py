@@ -15,7 +15,7 @@ def test_pull_after_an_early_pull_transfers_only_later_arrivals(tmp_path, monkey
     state, fetch_candidates = worker.coordinator.state, candidates.fetch_candidates
 
     async def count_candidates(*arguments):
-        transferred_counts.append(len(response := await fetch_candidates(*arguments)))
+        transferred_counts.append(len((response := await fetch_candidates(*arguments))[0]))
         return response
 
     async def submit_and_pull(collector, state, is_early):
@@ -33,7 +33,7 @@ def test_pull_after_an_early_pull_transfers_only_later_arrivals(tmp_path, monkey
             aiohttp.ClientSession() as session,
         ):
             collector, other = (
-                candidates.CandidateCollector(session, [str(server.make_url(""))]) for _ in range(2)
+                candidates.CandidateCollector(session, lambda: [str(server.make_url(""))]) for _ in range(2)
             )
             assert await submit_and_pull(collector, state, is_early=True) == [1]
             assert await submit_and_pull(collector, state, is_early=False) == [1, 2]

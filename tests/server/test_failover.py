@@ -129,10 +129,13 @@ def test_restore_keeps_deduplication_and_revocation_and_reuses_no_version(cluste
         archive_path.write_bytes(intact_content.replace(text, text.upper()))
         with pytest.raises(FleetgradError, match=expected_message):
             run_command(directory, "backup", "restore", damaged_directory, "--allow-running-original")
-    report = run_command(directory, "backup", "restore", backup_directory, "--allow-running-original")
-    assert report["backup_version"] == outcome.value < lost_version < report["version"]
+    earlier_directory = shutil.copytree(backup_directory, tmp_path / "earlier")
     run_command(cluster.layout.directory, "backup", "create", backup_directory)
+    repository_url = admin.get_repository().url
     cluster.stop_replicas(*cluster.names)
+    shutil.rmtree(repository_url)
+    report = run_command(directory, "backup", "restore", earlier_directory)
+    assert report["source_version"] == outcome.value < lost_version < report["version"]
 
     with LocalCluster(directory):
         restored_admin = AdminClient(directory)

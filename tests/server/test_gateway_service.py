@@ -1,15 +1,20 @@
 import asyncio
 import contextlib
 import time
-from unittest.mock import patch
+from unittest.mock import Mock, patch
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from fleetgrad.coordinator.entries import Enrolment
-from fleetgrad.coordinator.gateway import Gateway
+from fleetgrad.coordinator.batches import Arrival, create_arrivals
+from fleetgrad.coordinator.entries import Enrolment, Revocation
+from fleetgrad.coordinator.outcomes import Outcomes
+from fleetgrad.coordinator.sessions import SessionTable
 from fleetgrad.coordinator.updates import UpdateSource
+from fleetgrad.native.datagrams import HOST, ROUTE
 from fleetgrad.protocol.messages import Fetch, OutcomeCode, Query, RefusalReason
+from fleetgrad.server.devices.contact_ring import ContactWriter
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.service import GatewayService
 from fleetgrad.server.gateway.time_slice import SLICE_SECONDS
@@ -40,8 +45,12 @@ class Worker:
         """To all requests, in the order of their sending."""
         self.follower = ArchiveFollower(path)
         self.service = GatewayService(
-            self.follower, self.log, SERVER_PRIVATE_KEY, path.with_name("reports"), ""
+            self.follower, self.log, SERVER_PRIVATE_KEY, ContactWriter(path.with_name("contacts")), ""
         )
+
+    def admit_datagram(self, datagram, host, send, has_connection):
+        arrival = Arrival(datagram, host, send, time.monotonic(), has_connection)
+        self.service._admit_arrivals(create_arrivals([arrival]))
 
     def send_request(self, receive=None, **fields):
         replies, client = [], self.client
@@ -50,7 +59,7 @@ class Worker:
             replies.extend(client.open(datagrams))
             self.replies += client.open(datagrams)
 
-        receive = receive or self.service.receive_datagram
+        receive = receive or self.admit_datagram
         receive(client.seal(client.encode(**fields)), "host", record_replies, True)
         return replies
 
@@ -123,14 +132,40 @@ def test_archive_behind_the_confirmed_head_refuses_instead_of_serving_an_old_ver
     asyncio.run(run_test())
 
 
+def test_only_a_fetch_that_needs_a_cookie_is_answered_without_a_confirmation(worker):
+    def receive(datagram, host, send, _):
+        worker.admit_datagram(datagram, host, send, False)
+
+    [refusal] = worker.send_request(receive, fetch=Fetch(0))
+    assert refusal.reason == RefusalReason.ADDRESS_UNVALIDATED
+    worker.send_request(receive, fetch=Fetch(0), cookie=refusal.cookie)
+    worker.send_request(receive, fetch=Fetch(0), queries=(Query(1, bytes(8)),))
+    worker.send_request(receive, is_poll=True)
+    worker.coordinator.commit(Revocation([worker.client.agent_index]))
+    worker.follower.refresh_state()
+    worker.send_request(receive, fetch=Fetch(0))
+    assert worker.replies == [refusal]
+
+
+def test_socket_is_not_read_while_the_unconfirmed_requests_are_at_their_limit(worker, monkeypatch):
+    async def run_test():
+        datagrams = [client.seal(client.encode()) for client in worker.coordinator.clients[:2]]
+        reception = asyncio.create_task(
+            worker.service.admission.receive_batch(datagrams, np.zeros(2, ROUTE), np.zeros(2, HOST))
+        )
+        worker.service.responder.transmit_replies = lambda replies, _: sent.extend(replies.list_datagrams())
+        await await_condition(lambda: len(worker.service.admission))
+        assert not reception.done()
+        async with worker.run_service(), run_in_background(worker.confirm_heads()):
+            await reception
+            await await_condition(lambda: sum(map(len, sent)) == 2)
+
+    sent = []
+    monkeypatch.setattr("fleetgrad.server.gateway.admission._MAX_READ_BACKLOG", 2)
+    asyncio.run(run_test())
+
+
 def test_defect_in_one_answer_does_not_stop_the_worker(worker, monkeypatch):
-    answer = Gateway.answer_exchanges
-
-    def answer_with_defect(gateway, batch, now):
-        if batch[0].request.recovers_sequence:
-            raise OverflowError
-        answer(gateway, batch, now)
-
     async def run_test():
         failed_replies = worker.send_request(recovers_sequence=True)
         replies = worker.send_request(fetch=Fetch(0))
@@ -139,7 +174,7 @@ def test_defect_in_one_answer_does_not_stop_the_worker(worker, monkeypatch):
             await await_condition(lambda: replies)
         assert (failed_replies, replies[0].part.target_version) == ([], 0)
 
-    monkeypatch.setattr(Gateway, "answer_exchanges", answer_with_defect)
+    monkeypatch.setattr(Outcomes, "find_highest_sequence", Mock(side_effect=OverflowError))
     asyncio.run(run_test())
 
 
@@ -165,6 +200,7 @@ def test_full_queue_of_first_contacts_drops_only_further_first_contacts(worker, 
         worker.client = queued_client
         queued_replies = worker.send_request(receive, fetch=Fetch(0))
         receive(dropped_client.seal(dropped_client.encode()), "host", drops.append, True)
+        worker.service.admission.admit_next_batch()
         assert drops == [[]]
         worker.client = online_client
         online_replies = worker.send_request(receive, fetch=Fetch(0))
@@ -190,7 +226,7 @@ def test_unknown_agent_ids_are_dropped_with_one_query_per_batch(worker):
     agents = worker.follower.archive.agents
     with patch.object(agents, "find_agents", wraps=agents.find_agents) as find_agents:
         asyncio.run(run_test())
-    assert [len(call.args[1]) for call in find_agents.call_args_list] == [64] * 10 + [1, 1]
+    assert [len(call.args[1]) for call in find_agents.call_args_list] == [64] * 10 + [1]
 
 
 def test_first_request_is_served_if_the_archive_gets_its_enrolment_only_afterwards(worker):
@@ -230,37 +266,40 @@ def test_request_with_a_new_key_is_decided_by_the_confirmed_head(worker, is_key_
     asyncio.run(run_test())
 
 
-@pytest.mark.parametrize("method_name", ["receive_datagram", "answer_exchanges"])
-def test_other_tasks_run_between_slow_admissions_and_answers(worker, monkeypatch, method_name):
-    method, events = getattr(Gateway, method_name), []
+@pytest.mark.parametrize(
+    ("owner", "method_name"), [(SessionTable, "_derive_keys"), (UpdateSource, "find_parts")]
+)
+def test_other_tasks_run_between_slow_admissions_and_answers(tmp_path, monkeypatch, owner, method_name):
+    method, events = getattr(owner, method_name), []
 
     def call_slowly(*arguments):
         events.append("request")
         asyncio.get_running_loop().call_soon(events.append, "other task")
         time.sleep(SLICE_SECONDS)
-        method(*arguments)
+        return method(*arguments)
 
     async def run_test():
         for client in worker.coordinator.clients:
             worker.client = client
-            worker.send_request(receive)
+            worker.send_request(worker.service.admission.receive_datagram, fetch=Fetch(0))
         async with worker.run_service(), run_in_background(worker.confirm_heads()):
             await await_condition(lambda: len(events) == 2 * len(worker.coordinator.clients))
         assert events == ["request", "other task"] * len(worker.coordinator.clients)
 
-    receive = worker.service.admission.receive_datagram if method_name == "receive_datagram" else None
-    monkeypatch.setattr(Gateway, method_name, call_slowly)
+    monkeypatch.setattr("fleetgrad.server.gateway.admission._LOOKUP_BATCH_SIZE", 1)
+    monkeypatch.setattr(owner, method_name, call_slowly)
+    worker = Worker(tmp_path / "archive.sqlite")
     asyncio.run(run_test())
 
 
 def test_other_tasks_run_between_the_acknowledgements_of_a_round(worker, monkeypatch):
-    answer, events = Gateway.answer_exchanges, []
+    answer, events = Outcomes.list_outcomes, []
 
     def answer_slowly(*arguments):
         events.append("acknowledgement")
         asyncio.get_running_loop().call_soon(events.append, "other task")
         time.sleep(SLICE_SECONDS)
-        answer(*arguments)
+        return answer(*arguments)
 
     async def run_test():
         clients = worker.coordinator.clients
@@ -271,7 +310,7 @@ def test_other_tasks_run_between_the_acknowledgements_of_a_round(worker, monkeyp
         async with worker.run_service(), run_in_background(worker.confirm_heads()):
             await await_condition(lambda: worker.replies)
             worker.coordinator.close_round()
-            monkeypatch.setattr(Gateway, "answer_exchanges", answer_slowly)
+            monkeypatch.setattr(Outcomes, "list_outcomes", answer_slowly)
             await await_condition(lambda: len(events) == 2 * len(clients))
         assert events == ["acknowledgement", "other task"] * len(clients)
         assert len(worker.replies) == 1 + len(clients)
@@ -280,13 +319,13 @@ def test_other_tasks_run_between_the_acknowledgements_of_a_round(worker, monkeyp
 
 
 def delay_old_fetches(monkeypatch, seconds):
-    list_parts = UpdateSource.list_parts
+    find_parts = UpdateSource.find_parts
 
-    def list_parts_slowly(source, fetch):
+    def find_parts_slowly(source, fetch, max_count):
         time.sleep(seconds if fetch.target_version else 0)
-        return list_parts(source, fetch)
+        return find_parts(source, fetch, max_count)
 
-    monkeypatch.setattr(UpdateSource, "list_parts", list_parts_slowly)
+    monkeypatch.setattr(UpdateSource, "find_parts", find_parts_slowly)
 
 
 def test_honest_requests_pass_a_backlog_of_expensive_fetches(worker, monkeypatch):
@@ -302,8 +341,6 @@ def test_honest_requests_pass_a_backlog_of_expensive_fetches(worker, monkeypatch
             await await_condition(lambda: len(worker.replies) == len(requests))
         assert [reply.part.target_version for reply in worker.replies[:3]] == [5, 3, 4]
 
-    # If the batch's time slice expires on a loaded machine, the queue is served first.
-    monkeypatch.setattr("fleetgrad.server.gateway.time_slice.TimeSlice.is_expired", False)
     delay_old_fetches(monkeypatch, 0.003)
     asyncio.run(run_test())
 

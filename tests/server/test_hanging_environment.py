@@ -1,6 +1,7 @@
 """An environment that hangs pauses training with its cause, and training resumes once it is repaired."""
 
 import signal
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -33,6 +34,7 @@ def create_environment():
 def create_cluster(tmp_path, monkeypatch, blocking_call):
     (tmp_path / "hanging.py").write_text(ENVIRONMENT_SOURCE.replace("BLOCKING_CALL", blocking_call))
     monkeypatch.syspath_prepend(tmp_path)
+    monkeypatch.delitem(sys.modules, "hanging", raising=False)  # another test imported other source
     monkeypatch.setenv("PYTHONPATH", str(tmp_path), prepend=":")
     environment = EnvironmentConfig(name="hanging:create_environment", horizon=5)
     job = replace(JOB, environment=environment, learning=LearningConfig())

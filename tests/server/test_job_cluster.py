@@ -40,6 +40,8 @@ def test_cluster_updates_exports_and_restores_without_its_input_files(tmp_path):
         assert device.wait_for_outcome(device.create_submission(2)).value == 3
         export = run_command(directory, "policy", "export", tmp_path / "policy.onnx")
         description = run_command(directory, "training", "job")
+        coverage = run_command(directory, "training", "coverage")
+        assert coverage["coverage"] == "unknown" and not any(entry["is_off"] for entry in coverage["ranges"])
         run_command(directory, "backup", "create", tmp_path / "backup")
         assert run_command(directory, "versions", "verify")["is_valid"]
     directory = tmp_path / "restored"
@@ -100,7 +102,7 @@ def test_cluster_whose_code_changed_everywhere_starts_exports_and_accepts_the_up
 
 def test_job_without_the_margin_keeps_running_and_is_updated_only_with_a_waiver(tmp_path, monkeypatch):
     monkeypatch.setenv("PYTHONPATH", str(Path(__file__).parents[2]))
-    job = replace(TANK_JOB, learning=replace(TANK_JOB.learning, corrective_steps=0))
+    job = replace(TANK_JOB, learning=replace(TANK_JOB.learning, corrective_steps=0, requires_margin=True))
     directory = tmp_path / "cluster"
     arguments = ["training", "update", write_scenario(tmp_path / "scenario.toml", job)]
     arguments += ["--set", "learning.step_size=1.5"]

@@ -10,13 +10,11 @@ from msgspec.structs import replace
 
 from fleetgrad.agent.identity import read_identity
 from fleetgrad.bench.scale import run_scale_benchmark
-from fleetgrad.coordinator.entries import Device
-from fleetgrad.coordinator.rollback import RESTORE_REASON
+from fleetgrad.coordinator.entries import RESTORE_REASON, Device
 from fleetgrad.deployment.enrolment import enrol_from_file, rotate_device_key
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
-from fleetgrad.server import admin_client
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin_client import AdminClient
 from tests.server.harness import JOB, enrol_wire_device, run_command
@@ -139,11 +137,12 @@ def test_restore_keeps_later_device_changes_or_refuses_to_replace_their_keys(tmp
     with LocalCluster(original, JOB):
         admin = AdminClient(original)
         admin.enrol_devices(Device(name, os.urandom(32)) for name in ("revoked", "rotated"))
+        admin.set_rollout(1.0)  # so the revoked device may still hold a lease after the restore
         admin.roll_back_policy(0)
         run_command(original, "backup", "create", tmp_path / "backup")
         admin.roll_back_policy(0)
         with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
-            patch.setattr(admin_client, "write_receipt", raise_interrupt)
+            patch.setattr(AdminClient, "confirm_log", raise_interrupt)
             enrol_from_file(admin, path, tmp_path / "keys")
         run_command(original, *enrol, tmp_path / "keys")
         enrol_wire_device(admin, "rotated")
@@ -160,27 +159,21 @@ def test_restore_keeps_later_device_changes_or_refuses_to_replace_their_keys(tmp
             run_command(tmp_path / "complete", *restore)
 
     report = run_command(tmp_path / "complete", *restore)
-    assert (report["reapplied_enrolment_count"], report["reapplied_revocation_count"]) == (2, 1)
-    assert (report["backup_version"], report["source_version"]) == (1, 0)
+    assert (report["backup_version"], report["source_version"]) == (1, 2)
     with LocalCluster(tmp_path / "complete"):
-        unrecorded_path = write_names(tmp_path / "unrecorded.csv", ["unrecorded"])
-        with pytest.raises(InputError, match="'unrecorded' may have a key that the restore"):
-            enrol_from_file(AdminClient(tmp_path / "complete"), unrecorded_path, tmp_path / "empty")
         assert run_command(tmp_path / "complete", *enrol, tmp_path / "empty")["provisioned_count"] == 0
         assert list(AdminClient(tmp_path / "complete").iterate_devices({})) == expected_devices
         assert AdminClient(tmp_path / "complete").get_rollout() == expected_rollout
         quarantined = str(run_command(tmp_path / "complete", "agents", "list", "--quarantined"))
         assert ("'rotated'" in quarantined, "'late'" in quarantined) == (True, False)
 
-    shutil.move(original / "administrator", tmp_path / "laptop")
-    report = run_command(tmp_path / "explicit", *restore, "--receipts", tmp_path / "laptop")
-    assert report["reapplied_revocation_count"] == 1
-    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-machine"))
+    shutil.rmtree(tmp_path / "original-repository")
     report = run_command(tmp_path / "incomplete", *restore)
-    assert (
-        f"revocations after {report['backup_time']} (no receipts were found) are undone" in report["warning"]
-    )
+    assert f"every change after {report['backup_time']} is missing" in report["warning"]
     with LocalCluster(tmp_path / "incomplete"):
+        unrecorded_path = write_names(tmp_path / "unrecorded.csv", ["unrecorded"])
+        with pytest.raises(InputError, match="'unrecorded' may have a key that the restore"):
+            enrol_from_file(AdminClient(tmp_path / "incomplete"), unrecorded_path, tmp_path / "empty")
         assert AdminClient(tmp_path / "incomplete").get_rollout().fraction == report["rollout_fraction"] == 0
         with pytest.raises(InputError, match="'late' may have a key that the restore"):
             run_command(tmp_path / "incomplete", *enrol, tmp_path / "empty")

@@ -1,4 +1,3 @@
-import asyncio
 import contextlib
 from types import SimpleNamespace
 
@@ -6,17 +5,13 @@ import numpy as np
 import pytest
 
 from fleetgrad.coordinator.pauses import create_automatic_pause, create_planned_entry
-from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.validation import MAX_ENTRY_BYTES
 from fleetgrad.deployment.verification import verify_log
-from fleetgrad.errors import InputError
 from fleetgrad.policy.update_codec import encode_update
-from fleetgrad.server.admin.changes.release_record import ReleaseRecord
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage.archive import Archive
 from tests.server.operator_harness import ArchiveCluster
-from tests.server.test_receipts import change_weights
 
 
 @pytest.fixture
@@ -24,10 +19,10 @@ def cluster(tmp_path, monkeypatch):
     """Version 1 differs a little from version 0, and version 3 by more than one entry."""
     cluster = ArchiveCluster(tmp_path, monkeypatch, hidden_sizes=(512, 512), block_count=1024)
     rng, spec = np.random.default_rng(0), cluster.archive.state.spec
-    change_weights(cluster)
+    cluster.change_weights()
     block_count = MAX_ENTRY_BYTES // 4 // spec.block_size
     for indexes in (range(block_count), range(block_count, 2 * block_count)):
-        change_weights(cluster, {i: rng.integers(0, 2**20, spec.block_size, np.int32) for i in indexes})
+        cluster.change_weights({i: rng.integers(0, 2**20, spec.block_size, np.int32) for i in indexes})
     deltas = cluster.archive.get_coefficients(3).compute_deltas_from(cluster.archive.get_coefficients(1))
     assert len(encode_update(deltas)) > MAX_ENTRY_BYTES
     return cluster
@@ -56,21 +51,3 @@ def test_automatic_rollback_can_be_large(cluster):
     cluster.append_body(create_automatic_pause(cluster.archive, result))
     cluster.append_body(create_planned_entry(cluster.archive))
     assert cluster.archive.get_coefficients(4).digest == cluster.archive.get_coefficients(1).digest
-
-
-def test_only_a_large_rollback_waits_for_the_upgrade(cluster, tmp_path):
-    replica = SimpleNamespace(name="replica-1", release="0.6.0")
-
-    async def collect_status():
-        return SimpleNamespace(replicas=[replica])
-
-    def check_rollback(source_version):
-        asyncio.run(record.check_rollback(create_rollback(cluster.archive, source_version, "")))
-
-    record = ReleaseRecord(tmp_path / "releases.json", collect_status)
-    check_rollback(2)
-    for replica.release in ("0.6.0", ""):
-        with pytest.raises(InputError, match=r"replica-1 runs release 0\.6\.0"):
-            check_rollback(1)
-    replica.release = "0.7.0"
-    check_rollback(1)

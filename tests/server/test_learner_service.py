@@ -58,7 +58,7 @@ class Replica:
         self.log = MemoryLog(self.coordinator.archive)
         self.learner = CountingLearner()
         self.election = SimpleNamespace(
-            is_leader=True, is_leader_suspected=False, list_suspected_gateway_urls=list
+            is_leader=True, is_leader_suspected=False, list_suspected_gateway_urls=lambda _: []
         )
         self.late_count = 0
         """How many of the candidates come from a gateway that answers late."""
@@ -293,7 +293,7 @@ def test_mirror_offers_only_the_open_slots_and_the_active_block_and_forgets_deci
     mirror = PendingMirror(coordinator.archive, SERVER_PRIVATE_KEY)
     for client in coordinator.clients:
         client.submit(client.create_submission())
-    pending = coordinator.gateways[0].pending.list_candidates(lambda _: True, 0)
+    pending = coordinator.gateways[0].pending.list_candidates(0)
     mirror.add_candidates(1, pending)
     assert mirror.list_candidates(coordinator.state) == []
     mirror.add_candidates(0, pending)
@@ -326,7 +326,7 @@ def test_collector_proceeds_without_dead_and_frozen_gateways_and_returns_to_a_re
         application.router.add_post("/{index}" + CANDIDATES_PATH, serve_candidates)
         async with LocalServer(application) as server, aiohttp.ClientSession() as session:
             urls = [f"http://127.0.0.1:{find_free_port()}", *(str(server.make_url(f"/{i}")) for i in (2, 1))]
-            collector = candidates.CandidateCollector(session, urls)
+            collector = candidates.CandidateCollector(session, lambda: urls)
             await wait_for_agents({1})
             is_thawed.set()
             await wait_for_agents({1, 2})
@@ -341,10 +341,10 @@ def test_collector_awaits_a_late_gateway_but_not_one_whose_last_request_timed_ou
     async def fetch_candidates(session, url, query):
         if (response := await responses.get()) is None:
             raise TimeoutError
-        return response
+        return response, ""
 
     async def run_test():
-        collector = candidates.CandidateCollector(None, ["gateway"])
+        collector = candidates.CandidateCollector(None, lambda: ["gateway"])
         late_results = []
         for response in (["first"], None, ["after the timeout"], ["recovered"]):
             assert await collector.collect_candidates(state) == []
@@ -363,10 +363,10 @@ def test_learner_that_leads_again_awaits_a_gateway_that_timed_out_in_its_last_te
     async def fetch_candidates(session, url, query):
         if (response := next(responses)) is None:
             raise TimeoutError
-        return await asyncio.sleep(1.1 * candidates.DEFAULT_WAIT_SECONDS, response)
+        return await asyncio.sleep(1.1 * candidates.DEFAULT_WAIT_SECONDS, (response, ""))
 
     async def run_test():
-        collector = candidates.CandidateCollector(None, ["gateway"])
+        collector = candidates.CandidateCollector(None, lambda: ["gateway"])
         assert await collector.collect_candidates(state) == []
         pulled = await collector.collect_candidates(replace(state, round_index=2))
         assert pulled + await collector.collect_late_candidates(60) == ["recovered"]

@@ -1,3 +1,4 @@
+import os
 from datetime import UTC, datetime, timedelta
 from urllib.request import Request, urlopen
 
@@ -5,10 +6,13 @@ import pytest
 from msgspec.structs import replace
 
 from fleetgrad.config.environment import CalendarConfig, EnvironmentConfig
+from fleetgrad.coordinator.entries import Device
+from fleetgrad.coordinator.promotion import is_canary
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
+from fleetgrad.protocol.envelope import compute_agent_id, derive_public_key
 from fleetgrad.protocol.messages import DeviceActivity, DeviceReport, Fetch
-from fleetgrad.server.admin.rollout import read_device_arms
+from fleetgrad.server.admin.rollout import read_device_arms, read_promotions
 from fleetgrad.server.admin_client import AdminClient
 from tests.server.harness import JOB, WireDevice, run_command
 
@@ -97,7 +101,33 @@ def test_commands_metrics_and_dashboard_count_what_devices_report(tmp_path):
 
         run_command(directory, "agents", "revoke", "device-0", "device-1")
         admin.roll_back_policy(0, reason="test")
-        devices[1].wait_for_reply(admin.replicas[0], fetch=Fetch(0), **requests[1])
+        reply = devices[1].wait_for_reply(admin.replicas[0], fetch=Fetch(0), has_sections=True, **requests[1])
+        devices[1].wait_for_reply(admin.replicas[1], stop_token=reply.stop_token)
         result = run_command(directory, "rollout", "show")
         assert (result["device_count"], result["unstopped_count"], result["rolled_back_count"]) == (6, 6, 6)
         assert "latest_version" not in result["activity_counts"]
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_report_compares_the_canary_group_with_the_stable_group(tmp_path):
+    directory, meter_path = tmp_path / "cluster", tmp_path / "meters.csv"
+    day = datetime.now(UTC).date() + timedelta(days=2)
+    report_arguments = ["rollout", "report", meter_path, "--time-zone", "UTC", "--canary"]
+    with LocalCluster(directory, JOB):
+        admin, names = AdminClient(directory), [f"device-{index}" for index in range(200)]
+        admin.enrol_devices(Device(name, derive_public_key(os.urandom(32))) for name in names)
+        run_command(directory, "rollout", "set", 0.7)
+        run_command(directory, "rollout", "promote", 0)
+        with pytest.raises(InputError, match="--canary needs a period"):
+            run_command(directory, *report_arguments)
+        run_command(directory, "rollout", "canary", 0.4)
+        acting = {row["name"] for row in run_command(directory, "rollout", "devices")}
+        _, policy = read_promotions(admin)[-1]
+        canaries = {name for name in acting if is_canary(policy, compute_agent_id(name))}
+        energies = {name: 9 if name not in acting else 2 - (name in canaries) for name in names}
+        rows = [f"{name},{day} {hour}:00,{energies[name]}" for name in names for hour in range(24)]
+        meter_path.write_text("\n".join(["meter,start,kwh", *rows]))
+        report = run_command(directory, *report_arguments)
+    assert (report["acting_count"], report["control_count"]) == (len(canaries), len(acting - canaries))
+    assert report["metrics"]["energy_kwh"]["difference"]["value"] == pytest.approx(-24, rel=1e-4)

@@ -12,5 +12,4 @@ def test_recovery_that_may_read_the_whole_history_waits_in_the_fair_queue(sequen
     coordinator.close_round()
     datagram = client.seal(client.encode(recovers_sequence=True))
     gateway.receive_datagram(datagram, "host", list, coordinator.now, has_connection=True)
-    (exchange,) = gateway.take_unconfirmed()
-    assert gateway.has_cached_answer(exchange) == is_immediate
+    assert gateway.has_cached_answers(gateway.take_unconfirmed()).tolist() == [is_immediate]

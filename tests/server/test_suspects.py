@@ -15,12 +15,12 @@ from fleetgrad.policy.quantizer import encode_gradient
 from fleetgrad.protocol.messages import Fetch, OutcomeCode, Submission
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.changes.writes import plan_write
-from fleetgrad.server.admin.monitoring.device_reports import ReportedFault
 from fleetgrad.server.admin.monitoring.round_statistics import RoundStatistics
 from fleetgrad.server.admin.queries.device_queries import list_outcomes, query_devices
 from fleetgrad.server.admin.queries.log_queries import answer_log_query
 from fleetgrad.server.admin.queries.suspect_scores import SUSPECT_SCORE, score_devices
 from fleetgrad.server.admin.queries.suspects import list_suspects
+from fleetgrad.server.devices.queries import ReportedFault
 from fleetgrad.storage.archive import Archive
 from tests.coordinator.harness import OUTLIER_VALUE, SPEC, Coordinator, ThresholdLearner
 
@@ -259,6 +259,13 @@ def test_device_of_a_mostly_offline_fleet_is_silent_if_it_stops_submitting_or_on
     assert [device.name for device in suspects.silent] == ["device-3"]
     suspects = list_suspects(coordinator.archive, api.ListSuspects(5), {}, online_indexes=[1, 7])
     assert [device.name for device in suspects.silent] == ["device-3", "device-6"]
+
+
+def test_online_device_of_a_sampled_fleet_is_not_silent():
+    coordinator = Coordinator(agent_count=12, log_format=2, min_active_agents=10_000)
+    assert coordinator.close_round().sampling_rate < 1
+    suspects = list_suspects(coordinator.archive, api.ListSuspects(5), {}, [9], online_indexes=[1, 7, 99])
+    assert [device.name for device in suspects.silent] == ["device-8"]
 
 
 def test_underperformance_is_no_sensor_fault():

@@ -1,15 +1,14 @@
 import asyncio
 import contextlib
 import socket
-import time
 from pathlib import Path
 
 import pytest
 
+from fleetgrad.native.datagrams import pack_replies
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE
 from fleetgrad.server.gateway.http import HttpListener
-from fleetgrad.server.gateway.time_slice import SLICE_SECONDS
-from fleetgrad.server.gateway.udp import serve_udp
+from fleetgrad.server.gateway.udp import UdpListener
 from tests.server.harness import await_condition, find_free_port, run_in_background
 
 HOST = "127.0.0.1"
@@ -124,9 +123,17 @@ def test_connection_limit_evicts_idle_connections_and_then_refuses():
     asyncio.run(run_test())
 
 
+async def serve_udp(host, port, create_replies):
+    async def receive(datagrams, routes, hosts):
+        listener.transmit_replies(pack_replies(list(map(create_replies, datagrams, hosts.tolist()))), routes)
+
+    with contextlib.closing(UdpListener(host, port)) as listener:
+        await listener.serve_datagrams(receive)
+
+
 def test_udp_replies_to_the_sender_and_keeps_an_oversized_datagram_oversized():
-    def receive(datagram, host, send, has_connection):
-        send([f"{len(datagram) > MAX_DATAGRAM_SIZE} {host} {has_connection}".encode()])
+    def receive(datagram, host):
+        return [b"%r %s" % (len(datagram) > MAX_DATAGRAM_SIZE, host)]
 
     async def run_test():
         port, loop = find_free_port(socket.SOCK_DGRAM), asyncio.get_running_loop()
@@ -136,18 +143,19 @@ def test_udp_replies_to_the_sender_and_keeps_an_oversized_datagram_oversized():
                 client.setblocking(False)
                 for size, expected_reply in ((MAX_DATAGRAM_SIZE, b"False"), (9000, b"True")):
                     client.sendto(bytes(size), (HOST, port))
-                    assert await loop.sock_recv(client, 100) == expected_reply + b" 127.0.0.1 False"
+                    assert await loop.sock_recv(client, 100) == expected_reply + b" 127.0.0.1"
 
     asyncio.run(run_test())
 
 
-def test_other_tasks_run_between_slow_datagrams():
+def test_other_tasks_run_between_full_batches(monkeypatch):
+    monkeypatch.setattr("fleetgrad.server.gateway.udp.MAX_BATCH_SIZE", 1)
     events = []
 
-    def receive(datagram, host, send, has_connection):
+    def receive(datagram, host):
         events.append("datagram")
         asyncio.get_running_loop().call_soon(events.append, "other task")
-        time.sleep(SLICE_SECONDS)
+        return []
 
     async def run_test():
         port = find_free_port(socket.SOCK_DGRAM)
@@ -166,7 +174,7 @@ def test_other_tasks_run_between_slow_datagrams():
 def test_udp_reply_leaves_from_the_address_that_the_request_reached(listen_host):
     async def run_test():
         port, loop = find_free_port(socket.SOCK_DGRAM), asyncio.get_running_loop()
-        async with run_in_background(serve_udp(listen_host, port, lambda data, _, send, __: send([data]))):
+        async with run_in_background(serve_udp(listen_host, port, lambda data, _: [data])):
             await asyncio.sleep(0)  # the server binds in its first step
             with socket.socket(type=socket.SOCK_DGRAM) as client:
                 client.bind((HOST, 0))
@@ -185,8 +193,8 @@ def test_udp_reply_leaves_from_the_address_that_the_request_reached(listen_host)
 )
 @pytest.mark.parametrize("listen_host", ["0.0.0.0", "::"])
 def test_wildcard_host_serves_both_families_and_reports_unmapped_addresses(listen_host):
-    def send_client_host(datagram, host, send, has_connection):
-        send([host.encode()])
+    def send_client_host(datagram, host):
+        return [host]
 
     async def run_test():
         port, loop = find_free_port(socket.SOCK_DGRAM), asyncio.get_running_loop()

@@ -4,22 +4,22 @@ import pytest
 from msgspec.structs import replace
 
 from fleetgrad.coordinator.entries import ChainError, OperatorPause, decode_entry, encode_entry
-from fleetgrad.coordinator.rollback import create_restore, create_rollback
+from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.errors import InputError
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_schema import IN_MEMORY, ArchiveFormatError, check_archive_format
-from tests.coordinator.harness import Coordinator
+from tests.coordinator.harness import Coordinator, create_restore
 
 
-@pytest.mark.parametrize("restore_time", [1000.0, 1000.005])
-def test_every_version_is_readable_after_rollback_restore_and_reopening(tmp_path, restore_time):
+@pytest.mark.parametrize("restore_version", [2**42, 2**42 + 5])
+def test_every_version_is_readable_after_rollback_restore_and_reopening(tmp_path, restore_version):
     coordinator = Coordinator(path=tmp_path / "archive.sqlite")
     coordinator.commit_versions(47)
     coordinator.commit(create_rollback(coordinator.archive, 5, ""))
     coordinator.commit_versions(7)
-    coordinator.commit(create_restore(coordinator.archive, restore_time))
+    coordinator.commit(create_restore(coordinator.archive, restore_version))
     coordinator.commit_versions(40)
     steps = [entry.step for entry in coordinator.archive.iterate_entries(1, 1000) if entry.step]
     assert len(steps) == 96

@@ -6,9 +6,10 @@ import shutil
 import sqlite3
 
 import pytest
+from msgspec.structs import replace
 
 from fleetgrad.coordinator.entries import Revocation
-from fleetgrad.coordinator.rollback import create_restore, create_rollback
+from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin import api
@@ -18,7 +19,8 @@ from fleetgrad.server.admin.queries.log_queries import answer_log_query
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage.archive import Archive, DamagedArchiveError, open_replica_archive
 from fleetgrad.storage.archive_database import get_damage_report_path
-from tests.coordinator.harness import Coordinator
+from tests.coordinator.harness import Coordinator, create_restore
+from tests.storage.logs import shorten_partitions
 
 PRIMARY_KEYS = {
     "entries": "entry_index",
@@ -27,22 +29,34 @@ PRIMARY_KEYS = {
     "versions": "version",
     "checkpoints": "block_index, version",
     "agents": "agent_index",
-    "decisions": "agent_index, sequence",
     "state_checksums": "id",
     "agent_checksums": "agent_index",
     "revocations": "agent_index",
-    "decision_bitmaps": "bucket",
+    "admin_entries": "id",
+    "partitions": "id",
+    "partition_summary": "id",
+    "decision_pages": "id",
+    "sequence_ranges": "id",
+    "pinned_versions": "id",
 }
 CHANGES_PER_TABLE = 16
 
 
+@pytest.fixture(scope="module", autouse=True)
+def short_partitions():
+    with pytest.MonkeyPatch.context() as monkeypatch:
+        shorten_partitions(monkeypatch)
+        yield
+
+
 @pytest.fixture(scope="module")
-def intact_path(tmp_path_factory):
+def intact_path(tmp_path_factory, short_partitions):
     path = tmp_path_factory.mktemp("archive") / "archive.sqlite"
     coordinator = Coordinator(path=path)
     coordinator.commit_versions(17)
-    coordinator.commit(create_rollback(coordinator.archive, 5, ""))
-    coordinator.commit(create_restore(coordinator.archive, 0.045))
+    rollback = create_rollback(coordinator.archive, 5, "")
+    coordinator.commit(replace(rollback, step=replace(rollback.step, update=b""), omits_update=True))
+    coordinator.commit(create_restore(coordinator.archive, 45))
     coordinator.commit_versions(4)
     coordinator.commit(Revocation([2, 3]))
     coordinator.archive.close()
@@ -62,10 +76,10 @@ def list_reads(archive):
         lambda a: a.find_revoked(agents),
         lambda a: a.find_decided_keys(keys),
         lambda a: [a.find_decision(*key) for key in keys],
-        lambda a: [list(a.iterate_sequences(agent)) for agent in agents],
+        lambda a: [list(a.iterate_used_ranges(agent)) for agent in agents],
         lambda a: [a.find_agent(compute_agent_id(name)) for name in names],
         lambda a: [a.has_version(version) for version in versions],
-        lambda a: [a.get_coefficients(version).digest for version in (16, 45, 48)],
+        lambda a: [a.get_coefficients(version).digest for version in (16, 18, 45, 48)],
         lambda a: answer_log_query(a, api.GetVersion(16)),
         lambda a: list_outcomes(a, names[0], 100),
         Archive.find_rollback_version,
@@ -111,7 +125,7 @@ def damage_row(path, table, change_index, rng):
 def test_every_table_is_covered(intact_path):
     with contextlib.closing(sqlite3.connect(intact_path)) as connection:
         tables = connection.execute("SELECT name FROM sqlite_master WHERE type = 'table'").fetchall()
-    assert {name for (name,) in tables} == set(PRIMARY_KEYS)
+    assert {name for (name,) in tables} == {*PRIMARY_KEYS, "snapshot", "pinned_rounds"}
 
 
 @pytest.mark.parametrize("table", PRIMARY_KEYS)

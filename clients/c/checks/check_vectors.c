@@ -95,8 +95,25 @@ static void check_model(const char *vector, const fg_model *model) {
 }
 
 static void check_provisioning(const char *vector) {
-    CHECK(!parse_provisioning(vector, &device) && device.replica_count == 1);
+    CHECK(!parse_provisioning(vector, NULL, &device) && device.replica_count == 1);
     CHECK(strcmp(device.replicas[0].host, "192.0.2.1") == 0 && device.replicas[0].udp_port == 7400);
+}
+
+static void check_certificate(const char *vector) {
+    fg_root trusted_root;
+    memcpy(trusted_root.public_key, get_bytes(vector, "root_public_key").data, FG_KEY_SIZE);
+    memcpy(trusted_root.fleet_id, get_bytes(vector, "fleet_id").data, FG_FLEET_ID_SIZE);
+    uint64_t known_generation = get_unsigned(vector, "known_generation");
+    uint8_t request[FG_CERTIFICATE_MESSAGE_SIZE];
+    byte_string nonce = get_bytes(vector, "nonce"), reply = get_bytes(vector, "reply");
+    fg_encode_certificate_request(known_generation, nonce.data, request);
+    check_bytes(vector, "request", request, sizeof request);
+    fg_certificate certificate;
+    CHECK(fg_decode_certificate_reply(reply.data, reply.size - 1, &certificate) == FG_MALFORMED);
+    CHECK(fg_decode_certificate_reply(reply.data, reply.size, &certificate) == FG_OK);
+    check_bytes(vector, "server_public_key", certificate.server_public_key, FG_KEY_SIZE);
+    CHECK(fg_verify_certificate(&trusted_root, &certificate, known_generation));
+    CHECK(!fg_verify_certificate(&trusted_root, &certificate, get_unsigned(vector, "generation")));
 }
 
 static void check_keys(const char *vector) {
@@ -222,6 +239,43 @@ static void check_reply(const char *vector) {
     }
 }
 
+static fg_stop_token get_stop_token(const char *fields) {
+    byte_string bytes = get_bytes(fields, "stop_token");
+    fg_stop_token token = {.size = (uint8_t)bytes.size};
+    CHECK(bytes.size <= sizeof token.data);
+    memcpy(token.data, bytes.data, bytes.size);
+    return token;
+}
+
+static void check_section_request(const char *vector) {
+    const char *fields = get_member(vector, "fields"), *fetch = get_member(fields, "fetch");
+    fg_request request = {.counter = (uint32_t)get_unsigned(fields, "counter"),
+                          .highest_version_seen = get_unsigned(fields, "highest_version_seen"),
+                          .has_report = true,
+                          .activity = FG_ACTIVITY_OFF,
+                          .has_sections = true,
+                          .stop_token = get_stop_token(fields),
+                          .is_poll = *get_member(fields, "is_poll") == 't'};
+    memcpy(request.cookie, get_bytes(fields, "cookie").data, FG_COOKIE_SIZE);
+    if (*fetch == '{')
+        request.fetch = (fg_fetch){.base_version = get_unsigned(fetch, "base_version"), .part_count = 1};
+    uint8_t plaintext[FG_MAX_REQUEST_SIZE];
+    size_t size;
+    CHECK(fg_encode_request(&device.model, &request, plaintext, &size) == FG_OK);
+    check_bytes(vector, "plaintext", plaintext, size);
+}
+
+static void check_section_reply(const char *vector) {
+    fg_stop_token expected = get_stop_token(get_member(vector, "fields"));
+    const char *const names[] = {"plaintext", "extended_plaintext"};
+    for (size_t index = 0; index < 2; index++) {
+        byte_string plaintext = get_bytes(vector, names[index]);
+        fg_reply reply;
+        CHECK(fg_decode_reply(plaintext.data, plaintext.size, &reply) == FG_OK);
+        CHECK(expected.size && memcmp(&reply.stop_token, &expected, sizeof expected) == 0);
+    }
+}
+
 static void check_lease(const char *vector) {
     const char *step;
     fg_lease lease;
@@ -231,7 +285,7 @@ static void check_lease(const char *vector) {
         int64_t now = 1000 * (int64_t)get_unsigned(step, "arrival_time");
         fg_reply reply;
         CHECK(fg_decode_reply(plaintext.data, plaintext.size, &reply) == FG_OK);
-        fg_update_lease(&lease, true, &reply, 1000 * (int64_t)get_unsigned(step, "send_time"), now);
+        fg_update_lease(&lease, !reply.is_poll, &reply, 1000 * (int64_t)get_unsigned(step, "send_time"), now);
         CHECK(fg_get_lease_seconds(&lease, now) == get_unsigned(step, "lease_seconds"));
         if (fg_get_lease_seconds(&lease, now))
             CHECK(lease.min_valid_version == get_unsigned(step, "min_valid_version"));
@@ -420,8 +474,11 @@ int main(int argument_count, char **arguments) {
         {"keys", check_keys},
         {"requests", check_request},
         {"replies", check_reply},
+        {"section_requests", check_section_request},
+        {"section_replies", check_section_reply},
         {"lease", check_lease},
         {"http_response_body", check_http_body},
+        {"certificate", check_certificate},
         {"updates", check_update},
         {"basis", check_basis},
         {"network", check_network},

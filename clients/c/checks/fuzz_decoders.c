@@ -14,7 +14,7 @@ enum {
     MAX_PART_COUNT = 12
 };
 
-static const char *provisioning_object, *replies, *updates;
+static const char *provisioning_object, *replies, *section_replies, *updates;
 static provisioning device;
 static uint64_t random_state;
 
@@ -69,7 +69,8 @@ static bool fuzz_reply(void) {
     static uint8_t data[MAX_PART_COUNT * FG_PART_SIZE];
     static bool is_part_received[MAX_PART_COUNT];
     uint8_t original[MAX_INPUT_SIZE];
-    size_t size = read_vector(replies, draw_index(3), "plaintext", original);
+    size_t size = draw_index(2) ? read_vector(replies, draw_index(3), "plaintext", original)
+                                : read_vector(section_replies, draw_index(2), "extended_plaintext", original);
     uint8_t *plaintext = mutate_input(original, &size, 0);
     fg_reply reply;
     bool is_accepted = fg_decode_reply(plaintext, size, &reply) == FG_OK;
@@ -133,7 +134,7 @@ static bool fuzz_provisioning(void) {
     size_t size = (size_t)json_get_length(provisioning_object);
     char *text = (char *)mutate_input(provisioning_object, &size, 1);
     provisioning parsed;
-    bool is_accepted = !parse_provisioning(json_parse_document(text, size), &parsed);
+    bool is_accepted = !parse_provisioning(json_parse_document(text, size), NULL, &parsed);
     free(text);
     return is_accepted;
 }
@@ -153,9 +154,10 @@ int main(int argument_count, char **arguments) {
     const char *root = json_parse_document(text, size);
     provisioning_object = json_find_member(root, "provisioning");
     replies = json_find_member(root, "replies");
+    section_replies = json_find_member(root, "section_replies");
     updates = json_find_member(root, "updates");
     random_state = strtoull(arguments[2], NULL, 10);
-    CHECK(!parse_provisioning(provisioning_object, &device));
+    CHECK(!parse_provisioning(provisioning_object, NULL, &device));
     for (size_t row = 0; row < sizeof decoders / sizeof *decoders; row++) {
         size_t accepted_count = 0;
         for (size_t iteration = 0; iteration < iteration_count; iteration++)

@@ -20,17 +20,17 @@ static void evict_oldest_entry(history_record *history) {
     memmove(oldest, oldest + 1, --history->entry_count * sizeof *oldest);
 }
 
-void archive_submission(state_store *store) {
+bool archive_submission(state_store *store) {
     history_record *history = store->history;
     const session_record *session = store->session;
     if (find_history_entry(history, session->base_version, session->gradient_hash))
-        return;
+        return save_history(store);
     if (history->entry_count == MAX_HISTORY_COUNT)
         evict_oldest_entry(history);
     history_entry *entry = &history->entries[history->entry_count++];
     *entry = (history_entry){.base_version = session->base_version, .outcome = session->outcome};
     memcpy(entry->gradient_hash, session->gradient_hash, FG_HASH_SIZE);
-    save_history(store);
+    return save_history(store);
 }
 
 bool may_apply_twice(const history_record *history, uint64_t base_version, uint16_t max_version_lag) {

@@ -1,19 +1,24 @@
 /* The command line. Results are JSON lines on standard output. */
+#include "daemon.h"
+#include "daemon_connection.h"
 #include "json.h"
-#include "operations.h"
 #include "system.h"
 
+#include <errno.h>
 #include <inttypes.h>
 #include <math.h>
 #include <sodium.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 _Static_assert(__BYTE_ORDER__ == __ORDER_LITTLE_ENDIAN__, "f32 files are read without byte swapping");
 
 enum {
     DEFAULT_TIMEOUT_SECONDS = 7200,
+    DEFAULT_FETCH_INTERVAL_SECONDS = 3600,
     EXIT_NOT_APPLIED = 2
 };
 
@@ -23,18 +28,24 @@ static const char USAGE[] =
     "           [--timeout-seconds N]\n"
     "       fleetgrad-client submit PROVISIONING_FILE STATE_DIRECTORY --gradient FILE --base-version N\n"
     "           [--timeout-seconds N]\n"
-    "Each FILE is a flat vector of little-endian f32.";
+    "       fleetgrad-client daemon PROVISIONING_FILE STATE_DIRECTORY [--fetch-interval-seconds N]\n"
+    "       fleetgrad-client keygen PRIVATE_KEY_FILE\n"
+    "Each FILE is a flat vector of little-endian f32. After keygen, add --private-key PRIVATE_KEY_FILE.";
 
 typedef struct {
-    bool is_fetch;
+    bool is_fetch, is_submit, is_daemon;
     const char *parameters_path, *observation_path, *initial_parameters_path, *gradient_path;
-    const char *base_version, *fault, *activity, *timeout_seconds;
+    const char *private_key_path;
+    const char *base_version, *fault, *activity, *timeout_seconds, *fetch_interval_seconds;
 } command_options;
 
 static command_options parse_options(int argument_count, char **arguments) {
-    if (argument_count < 4 || (strcmp(arguments[1], "fetch") != 0 && strcmp(arguments[1], "submit") != 0))
+    const char *name = argument_count < 4 ? "" : arguments[1];
+    command_options options = {.is_fetch = strcmp(name, "fetch") == 0,
+                               .is_submit = strcmp(name, "submit") == 0,
+                               .is_daemon = strcmp(name, "daemon") == 0};
+    if (!options.is_fetch && !options.is_submit && !options.is_daemon)
         exit_with_error("expected a command, PROVISIONING_FILE and STATE_DIRECTORY\n%s", USAGE);
-    command_options options = {.is_fetch = strcmp(arguments[1], "fetch") == 0};
     const struct {
         const char *name, **value;
         bool is_allowed;
@@ -44,9 +55,11 @@ static command_options parse_options(int argument_count, char **arguments) {
         {"--initial-parameters", &options.initial_parameters_path, options.is_fetch},
         {"--fault", &options.fault, options.is_fetch},
         {"--activity", &options.activity, options.is_fetch},
-        {"--gradient", &options.gradient_path, !options.is_fetch},
-        {"--base-version", &options.base_version, !options.is_fetch},
-        {"--timeout-seconds", &options.timeout_seconds, true},
+        {"--gradient", &options.gradient_path, options.is_submit},
+        {"--base-version", &options.base_version, options.is_submit},
+        {"--private-key", &options.private_key_path, true},
+        {"--timeout-seconds", &options.timeout_seconds, !options.is_daemon},
+        {"--fetch-interval-seconds", &options.fetch_interval_seconds, options.is_daemon},
     };
     for (int index = 4; index < argument_count; index += 2) {
         const char **value = NULL;
@@ -58,7 +71,7 @@ static command_options parse_options(int argument_count, char **arguments) {
         if (!(*value = arguments[index + 1]))
             exit_with_error("%s needs a value", arguments[index]);
     }
-    if (!options.is_fetch && (!options.gradient_path || !options.base_version))
+    if (options.is_submit && (!options.gradient_path || !options.base_version))
         exit_with_error("submit needs --gradient and --base-version\n%s", USAGE);
     return options;
 }
@@ -104,101 +117,158 @@ static void print_settings(const fg_settings *settings) {
     putchar(']');
 }
 
-static void print_policy(const fg_model *model, const state_store *store, fetch_result result,
-                         uint32_t lease_seconds, const float *action) {
-    const policy_record *policy = store->policy;
+static const int32_t *get_coefficients(const policy_message *policy) {
+    return (const int32_t *)(policy + 1);
+}
+
+static void print_policy(const fg_model *model, const policy_message *policy, const status_message *status,
+                         const float *action) {
+    uint32_t lease_seconds = status->permission.lease_seconds;
     uint8_t digest[FG_HASH_SIZE];
     char hexadecimal[2 * FG_HASH_SIZE + 1];
-    fg_compute_policy_digest(model, policy->coefficients, digest);
-    printf("{\"version\": %" PRIu64 ", \"policy_digest\": \"%s\", \"part_count\": %zu", policy->version,
-           sodium_bin2hex(hexadecimal, sizeof hexadecimal, digest, sizeof digest), result.part_count);
-    printf(", \"is_rolled_back\": %s", result.is_rolled_back ? "true" : "false");
+    fg_compute_policy_digest(model, get_coefficients(policy), digest);
+    printf("{\"version\": %" PRIu64 ", \"policy_digest\": \"%s\", \"part_count\": %d", policy->version,
+           sodium_bin2hex(hexadecimal, sizeof hexadecimal, digest, sizeof digest), policy->part_count);
+    printf(", \"is_rolled_back\": %s", status->is_rolled_back ? "true" : "false");
     printf(", \"may_act\": %s", lease_seconds ? "true" : "false");
     printf(", \"lease_seconds\": %" PRIu32, lease_seconds);
-    print_settings(&store->job->settings);
+    print_settings(&policy->settings);
     size_t value_count = !action ? 0 : model->spec.is_discrete ? 1 : model->spec.action_size;
     for (size_t index = 0; index < value_count; index++)
         printf("%s%.9g", index ? ", " : ", \"action\": [", action[index]);
     puts(action ? "]}" : "}");
+    if (fflush(stdout) != 0 || ferror(stdout))
+        report_file_error("write", "standard output", true);
 }
 
-static int run_fetch(udp_connection *connection, const command_options *options) {
-    const fg_model *model = &connection->device->model;
-    const policy_record *policy = connection->store->policy;
-    if (model->spec.has_initial_weights != (options->initial_parameters_path != NULL))
-        exit_with_error(
-            "--initial-parameters must be given if, and only if, initial_weights_digest is not empty");
-    unlock_store(connection->store); /* A pipe can block. */
-    float *initial_parameters = read_vector(options->initial_parameters_path, model->parameter_count);
-    float *observation = read_vector(options->observation_path, model->spec.observation_size);
-    relock_store(connection->store);
+/* Writes the file of --parameters. Returns the action for `observation`, or NULL. The caller frees it. */
+static float *apply_policy(const fg_model *model, const command_options *options,
+                           const policy_message *policy, const float *initial_parameters,
+                           const float *observation) {
     float *parameters = allocate_zeroed(model->parameter_count, sizeof(float));
     int64_t *workspace = allocate_zeroed(model->spec.block_count, sizeof(int64_t));
-
-    fetch_result result = fetch_policy(connection);
-    if (fg_reconstruct_parameters(model, policy->coefficients, initial_parameters, workspace, parameters) !=
-        FG_OK)
+    if (fg_reconstruct_parameters(model, get_coefficients(policy), initial_parameters, workspace,
+                                  parameters) != FG_OK)
         exit_with_error("%s does not match initial_weights_digest", options->initial_parameters_path);
     float *action = observation ? compute_action(model, parameters, observation) : NULL;
     if (options->parameters_path)
         replace_file(options->parameters_path, parameters, model->parameter_count * sizeof(float), true);
-    uint32_t lease_seconds =
-        result.may_act ? fg_get_lease_seconds(&connection->lease, get_monotonic_milliseconds()) : 0;
-    print_policy(model, connection->store, result, lease_seconds, action);
-    if (fflush(stdout) != 0 || ferror(stdout))
-        report_file_error("write", "standard output", true);
-    set_error_result(NULL);
-    /* Only now, or a kill could leave the marker to firmware that still has the rolled-back parameters. */
-    set_marker(connection->store, PERMISSION_MARKER, lease_seconds);
-    complete_fetch(connection->store);
-
-    free(action);
     free(workspace);
     free(parameters);
+    return action;
+}
+
+/* Prints `policy` with the current permission. Returns false if a rollback requires another download. */
+static bool publish_policy(const fg_model *model, const policy_message *policy, const float *action) {
+    status_message status = call_daemon(MESSAGE_QUERY_STATUS, NULL, 0);
+    fg_permission printed = status.permission;
+    printed.version = policy->version;
+    if (printed.version < printed.min_valid_version ||
+        (status.is_rolled_back && policy->has_lease && !printed.lease_seconds))
+        return false;
+    print_policy(model, policy, &status, action);
+    mark_result_printed();
+    fg_permission current = call_daemon(MESSAGE_POLICY_PRINTED, &printed, sizeof printed).permission;
+    if (printed.lease_seconds && (!current.lease_seconds || printed.version < current.min_valid_version))
+        print_stop_line();
+    return true;
+}
+
+static int run_fetch(command_request *request, const command_options *options) {
+    const fg_model *model = &request->device->model;
+    if (options->fault)
+        request->start.fault = (uint8_t)parse_unsigned("fault", options->fault, UINT8_MAX);
+    if (options->activity)
+        request->start.activity = (uint8_t)parse_unsigned("activity", options->activity, FG_ACTIVITY_FAULTY);
+    if (model->spec.has_initial_weights != (options->initial_parameters_path != NULL))
+        exit_with_error(
+            "--initial-parameters must be given if, and only if, initial_weights_digest is not empty");
+    float *initial_parameters = read_vector(options->initial_parameters_path, model->parameter_count);
+    float *observation = read_vector(options->observation_path, model->spec.observation_size);
+    for (connect_to_daemon(request);;
+         call_daemon(MESSAGE_START_FETCH, &request->start, sizeof request->start)) {
+        policy_message *policy = wait_for_result();
+        float *action = apply_policy(model, options, policy, initial_parameters, observation);
+        bool is_published = publish_policy(model, policy, action);
+        free(action);
+        free(policy);
+        if (is_published)
+            break;
+    }
+    disconnect_from_daemon();
     free(observation);
     free(initial_parameters);
     return EXIT_SUCCESS;
 }
 
-static int run_submit(udp_connection *connection, const command_options *options) {
-    uint64_t base_version = parse_unsigned("base_version", options->base_version, INT64_MAX);
-    unlock_store(connection->store); /* A pipe can block. */
-    float *gradient = read_vector(options->gradient_path, connection->device->model.parameter_count);
-    relock_store(connection->store);
-    fg_outcome_code code = submit_gradient(connection, gradient, base_version);
-    free(gradient);
-    return code == FG_OUTCOME_APPLIED ? EXIT_SUCCESS : EXIT_NOT_APPLIED;
+static void print_outcome(const fg_outcome *outcome, uint64_t base_version) {
+    static const char *const names[] = {"APPLIED",  "STALE",     "FILTERED", "SUPERSEDED",
+                                        "CONFLICT", "MALFORMED", "REVOKED"};
+    printf("{\"sequence\": %" PRIu32 ", \"base_version\": %" PRIu64
+           ", \"outcome\": \"%s\", \"version\": %" PRIu64 "}\n",
+           outcome->sequence, base_version, names[outcome->code - FG_OUTCOME_APPLIED], outcome->value);
+    fflush(stdout);
 }
 
-static void record_report(state_store *store, const command_options *options) {
-    uint8_t fault = 0, activity = 0;
-    if (options->fault)
-        fault = (uint8_t)parse_unsigned("fault", options->fault, UINT8_MAX);
-    if (options->activity)
-        activity = (uint8_t)parse_unsigned("activity", options->activity, FG_ACTIVITY_FAULTY);
-    store->report->fault = fault;
-    store->report->activity = activity;
-    store->report->is_recorded = true;
+static int run_submit(command_request *request, const command_options *options) {
+    request->start.base_version = parse_unsigned("base_version", options->base_version, INT64_MAX);
+    float *gradient = read_vector(options->gradient_path, request->device->model.parameter_count);
+    request->gradient = gradient;
+    connect_to_daemon(request);
+    outcome_message message = {0};
+    while (!message.is_own) {
+        outcome_message *result = wait_for_result();
+        message = *result;
+        free(result);
+        print_outcome(&message.outcome, message.base_version);
+    }
+    disconnect_from_daemon();
+    free(gradient);
+    return message.outcome.code == FG_OUTCOME_APPLIED ? EXIT_SUCCESS : EXIT_NOT_APPLIED;
+}
+
+static uint32_t parse_seconds(const char *name, const char *text, uint32_t default_seconds) {
+    return text ? (uint32_t)parse_unsigned(name, text, UINT32_MAX) : default_seconds;
+}
+
+/* Prints the public key of the key at `path`, which it generates unless the file exists. */
+static int run_keygen(const char *path) {
+    uint8_t private_key[FG_KEY_SIZE], public_key[FG_KEY_SIZE];
+    char hexadecimal[2 * FG_KEY_SIZE + 1];
+    if (access(path, F_OK) != 0 && errno == ENOENT) {
+        randombytes_buf(private_key, sizeof private_key);
+        sodium_bin2hex(hexadecimal, sizeof hexadecimal, private_key, sizeof private_key);
+        hexadecimal[2 * FG_KEY_SIZE] = '\n';
+        umask(0077);
+        replace_file(path, hexadecimal, sizeof hexadecimal, true);
+    }
+    read_private_key(path, private_key);
+    crypto_scalarmult_base(public_key, private_key);
+    sodium_bin2hex(hexadecimal, sizeof hexadecimal, public_key, sizeof public_key);
+    printf("{\"public_key\": \"%s\"}\n", hexadecimal);
+    return EXIT_SUCCESS;
 }
 
 int main(int argument_count, char **arguments) {
     static provisioning device;
-    static state_store store;
-    static udp_connection connection;
     if (argument_count == 2 && strcmp(arguments[1], "--help") == 0) {
         puts(USAGE);
         return EXIT_SUCCESS;
     }
-    command_options options = parse_options(argument_count, arguments);
-    uint32_t timeout_seconds = DEFAULT_TIMEOUT_SECONDS;
-    if (options.timeout_seconds)
-        timeout_seconds = (uint32_t)parse_unsigned("timeout_seconds", options.timeout_seconds, UINT32_MAX);
     if (sodium_init() < 0)
         exit_with_error("cannot initialize libsodium");
-    read_provisioning(arguments[2], &device);
-    open_store(&store, arguments[3], &device, options.is_fetch);
-    init_connection(&connection, &device, &store, timeout_seconds);
-    if (options.is_fetch)
-        record_report(&store, &options);
-    return options.is_fetch ? run_fetch(&connection, &options) : run_submit(&connection, &options);
+    if (argument_count == 3 && strcmp(arguments[1], "keygen") == 0)
+        return run_keygen(arguments[2]);
+    command_options options = parse_options(argument_count, arguments);
+    uint32_t timeout_seconds =
+        parse_seconds("timeout_seconds", options.timeout_seconds, DEFAULT_TIMEOUT_SECONDS);
+    read_provisioning(arguments[2], options.private_key_path, &device);
+    if (options.is_daemon) {
+        run_persistent_daemon(&device, arguments[3],
+                              parse_seconds("fetch_interval_seconds", options.fetch_interval_seconds,
+                                            DEFAULT_FETCH_INTERVAL_SECONDS));
+        return EXIT_SUCCESS;
+    }
+    command_request request = {&device, arguments[3], timeout_seconds, create_start_message(&device), NULL};
+    return options.is_fetch ? run_fetch(&request, &options) : run_submit(&request, &options);
 }

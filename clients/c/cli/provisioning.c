@@ -94,31 +94,80 @@ static const char *parse_replicas(const char *array, provisioning *device) {
     return reader.invalid_field;
 }
 
-const char *parse_provisioning(const char *object, provisioning *device) {
+static bool has_field(const field_reader *reader, const char *name) {
+    const char *value = json_find_member(reader->object, name);
+    return value && *value != 'n'; /* null */
+}
+
+static void read_root(field_reader *reader, provisioning *device) {
+    if ((device->has_root = has_field(reader, "root_public_key"))) {
+        read_bytes(reader, "root_public_key", device->root.public_key, FG_KEY_SIZE, false);
+        read_bytes(reader, "fleet_id", device->root.fleet_id, FG_FLEET_ID_SIZE, false);
+    }
+    device->key_generation =
+        has_field(reader, "key_generation") ? read_unsigned(reader, "key_generation", UINT64_MAX) : 0;
+}
+
+const char *parse_provisioning(const char *object, const uint8_t *own_key, provisioning *device) {
     field_reader reader = {.object = object};
     char name[MAX_DEVICE_NAME_SIZE];
-    uint8_t private_key[FG_KEY_SIZE], *server_public_key = device->server_public_key;
+    uint8_t public_key[FG_KEY_SIZE], *private_key = device->private_key;
+    uint8_t *server_public_key = device->server_public_key;
     check_field(&reader, "format_version",
                 read_unsigned(&reader, "format_version", UINT64_MAX) == FORMAT_VERSION);
     read_string(&reader, "name", name, sizeof name);
-    read_bytes(&reader, "private_key", private_key, FG_KEY_SIZE, false);
+    if (own_key)
+        memcpy(private_key, own_key, FG_KEY_SIZE);
+    else
+        read_bytes(&reader, "private_key", private_key, FG_KEY_SIZE, false);
     read_bytes(&reader, "server_public_key", server_public_key, FG_KEY_SIZE, false);
     if (!reader.invalid_field && fg_derive_keys(&device->keys, name, private_key, server_public_key) != FG_OK)
         reader.invalid_field = "server_public_key";
-    sodium_memzero(private_key, sizeof private_key);
+    if (!reader.invalid_field && has_field(&reader, "public_key") &&
+        read_bytes(&reader, "public_key", public_key, FG_KEY_SIZE, false))
+        check_field(&reader, "public_key", memcmp(public_key, device->keys.public_key, FG_KEY_SIZE) == 0);
+    read_root(&reader, device);
     if (!reader.invalid_field)
         reader.invalid_field = parse_replicas(json_find_member(object, "replicas"), device);
     return reader.invalid_field ? reader.invalid_field
                                 : parse_model(json_find_member(object, "spec"), &device->model);
 }
 
-void read_provisioning(const char *path, provisioning *device) {
+void hash_cluster_identity(crypto_generichash_state *state, const provisioning *device) {
+    crypto_generichash_update(state, (const uint8_t *)&device->keys.agent_id, sizeof device->keys.agent_id);
+    crypto_generichash_update(state, device->server_public_key, FG_KEY_SIZE);
+    for (size_t index = 0; index < device->replica_count; index++) {
+        const replica_address *replica = &device->replicas[index];
+        crypto_generichash_update(state, (const uint8_t *)replica->host, strlen(replica->host) + 1);
+        crypto_generichash_update(state, (const uint8_t *)&replica->udp_port, sizeof replica->udp_port);
+    }
+}
+
+void read_private_key(const char *path, uint8_t private_key[FG_KEY_SIZE]) {
+    size_t size, key_size;
+    char *text = read_file(path, MAX_FILE_SIZE, &size);
+    if (sodium_hex2bin(private_key, FG_KEY_SIZE, text, size, " \r\n", &key_size, NULL) != 0 ||
+        key_size != FG_KEY_SIZE)
+        exit_with_error("%s is not a private key: expected %d hexadecimal digits", path, 2 * FG_KEY_SIZE);
+    sodium_memzero(text, size);
+    free(text);
+}
+
+void read_provisioning(const char *path, const char *private_key_path, provisioning *device) {
+    uint8_t own_key[FG_KEY_SIZE];
+    if (private_key_path)
+        read_private_key(private_key_path, own_key);
     size_t size;
     char *text = read_file(path, MAX_FILE_SIZE, &size);
     const char *root = json_parse_document(text, size);
     if (!root)
         exit_with_error("%s is not valid JSON", path);
-    const char *field = parse_provisioning(root, device);
+    const char *field = parse_provisioning(root, private_key_path ? own_key : NULL, device);
+    sodium_memzero(own_key, sizeof own_key);
+    if (field && strcmp(field, "public_key") == 0)
+        exit_with_error("%s: public_key is not that of the device's private key", path);
+    if (field && strcmp(field, "private_key") == 0 && json_find_member(root, "public_key"))
+        exit_with_error("%s has no private_key; pass the device's own key as --private-key FILE", path);
     if (field) {
         const char *value = json_find_member(json_find_member(root, "spec"), field);
         if (!value && strcmp(field, "private_key") != 0)

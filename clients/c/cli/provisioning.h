@@ -4,6 +4,8 @@
 
 #include "fleetgrad.h"
 
+#include <sodium.h>
+
 enum {
     MAX_REPLICA_COUNT = 32,
     MAX_HOST_SIZE = 256
@@ -16,7 +18,10 @@ typedef struct {
 
 typedef struct {
     fg_keys keys;
-    uint8_t server_public_key[FG_KEY_SIZE];
+    uint8_t private_key[FG_KEY_SIZE], server_public_key[FG_KEY_SIZE];
+    bool has_root;
+    fg_root root;
+    uint64_t key_generation;
     fg_model model;
     size_t replica_count;
     replica_address replicas[MAX_REPLICA_COUNT];
@@ -24,9 +29,14 @@ typedef struct {
 
 /* Each takes a JSON value, and returns NULL or the name of a field that is absent or invalid. */
 const char *parse_model(const char *spec_object, fg_model *model);
-const char *parse_provisioning(const char *object, provisioning *device);
+/* `own_key` replaces the field private_key, unless it is NULL. */
+const char *parse_provisioning(const char *object, const uint8_t *own_key, provisioning *device);
 
-/* Exits if the file is invalid. */
-void read_provisioning(const char *path, provisioning *device);
+/* Adds the device's ID, the server's key and the replicas' addresses to a hash. */
+void hash_cluster_identity(crypto_generichash_state *state, const provisioning *device);
+
+/* These exit if a file is invalid. `private_key_path` is NULL unless the device has generated its own key. */
+void read_provisioning(const char *path, const char *private_key_path, provisioning *device);
+void read_private_key(const char *path, uint8_t private_key[FG_KEY_SIZE]);
 
 #endif

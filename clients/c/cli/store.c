@@ -8,8 +8,12 @@
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
+
+#define REVOCATION_MARKER "/revoked" /* Holds even if revocation_record does not fit the disk. */
+#define OLD_KEY_MARKER "/policy-from-old-key"
 
 enum {
     STORE_FORMAT_VERSION = 1
@@ -20,38 +24,54 @@ typedef struct {
     uint8_t server_public_key[FG_KEY_SIZE];
 } server_record;
 
-/* The bytes of the lock file. A command locks its own one until it exits. */
-enum {
-    RECORDS_LOCK_OFFSET,
-    FETCH_LOCK_OFFSET,
-    SUBMIT_LOCK_OFFSET
-};
-
-static bool set_lock(const state_store *store, int command, short type, off_t offset) {
-    struct flock lock = {.l_type = type, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
-    return fcntl(store->lock_descriptor, command, &lock) == 0;
+record_owner get_record_owner(const provisioning *device) {
+    record_owner owner = {.format_version = STORE_FORMAT_VERSION, .agent_id = device->keys.agent_id};
+    memcpy(owner.fingerprint, device->model.fingerprint, FG_FINGERPRINT_SIZE);
+    return owner;
 }
 
-static void set_records_lock(const state_store *store, short type) {
-    if (store->lock_descriptor >= 0 && !set_lock(store, F_SETLKW, type, RECORDS_LOCK_OFFSET))
-        exit_with_error("cannot lock state_directory=%s: %s", store->directory, strerror(errno));
-}
-
-static void lock_directory(state_store *store) {
+/* Returns false if another process has locked the directory, or any byte of the lock file. */
+static bool lock_directory(state_store *store) {
     const char *directory = store->directory;
     /* ENOENT and ENOTDIR mean a wrong argument, not a failed disk. */
-    if ((mkdir(directory, 0700) != 0 && errno != EEXIST) || !sync_parent_directory(directory))
-        report_file_error("create state_directory", directory,
-                          !store->is_fetch || errno == ENOENT || errno == ENOTDIR);
+    if (mkdir(directory, 0700) == 0 ? !sync_parent_directory(directory) : errno != EEXIST)
+        report_file_error("create state_directory", directory, errno == ENOENT || errno == ENOTDIR);
+    /* This lock also works on a read-only disk. Earlier releases take only the one below. */
+    int directory_descriptor = open(directory, O_RDONLY | O_DIRECTORY);
+    if (directory_descriptor >= 0 && flock(directory_descriptor, LOCK_EX | LOCK_NB) != 0 && errno == EAGAIN) {
+        close(directory_descriptor);
+        return false;
+    }
     char *path = join_strings(directory, "/lock");
     store->lock_descriptor = open(path, O_RDWR | O_CREAT, 0600);
     store->is_memory_only = store->lock_descriptor < 0;
     if (store->is_memory_only)
-        report_file_error("open", path, !store->is_fetch || errno == ENOTDIR);
-    else if (!set_lock(store, F_SETLK, F_WRLCK, store->is_fetch ? FETCH_LOCK_OFFSET : SUBMIT_LOCK_OFFSET))
-        exit_with_error("state_directory=%s is in use by another process: %s", directory, strerror(errno));
-    set_records_lock(store, F_WRLCK);
+        report_file_error("open", path, errno == ENOTDIR);
     free(path);
+    struct flock lock = {.l_type = F_WRLCK, .l_whence = SEEK_SET};
+    if (store->is_memory_only || fcntl(store->lock_descriptor, F_SETLK, &lock) == 0)
+        return true;
+    if (errno != EAGAIN && errno != EACCES)
+        report_file_error("lock state_directory", directory, true);
+    close(store->lock_descriptor);
+    close(directory_descriptor);
+    return false;
+}
+
+bool check_store_lock(state_store *store) {
+    struct stat status;
+    if (store->lock_descriptor < 0 || fstat(store->lock_descriptor, &status) != 0)
+        return true;
+    ino_t locked_inode = status.st_ino;
+    char *path = join_strings(store->directory, "/lock");
+    bool is_replaced = stat(path, &status) == 0 ? status.st_ino != locked_inode : errno == ENOENT;
+    free(path);
+    if (is_replaced) {
+        close(store->lock_descriptor);
+        store->lock_descriptor = -1;
+        store->is_memory_only = true;
+    }
+    return !is_replaced;
 }
 
 bool has_marker(const state_store *store, const char *name) {
@@ -65,12 +85,9 @@ bool set_marker(const state_store *store, const char *name, bool should_exist) {
     if (has_marker(store, name) == should_exist)
         return true;
     char *path = join_strings(store->directory, name);
-    int result = should_exist ? creat(path, 0600) : unlink(path);
-    if (should_exist && result >= 0)
-        close(result);
-    bool is_set = result >= 0 && sync_parent_directory(path);
-    if (!is_set)
-        report_file_error(should_exist ? "create" : "delete", path, false);
+    bool is_set = should_exist ? create_empty_file(path) : unlink(path) == 0 && sync_parent_directory(path);
+    if (!is_set && !should_exist)
+        report_file_error("delete", path, false);
     free(path);
     return is_set;
 }
@@ -79,9 +96,9 @@ static void compute_checksum(const void *record, size_t size, uint8_t checksum[F
     fg_compute_hash(checksum, (const uint8_t *)record + FG_HASH_SIZE, size - FG_HASH_SIZE);
 }
 
-/* Returns the saved record, or NULL if it is absent or damaged, or if a fetch cannot read it. */
+/* Returns the saved record, or NULL if it is absent, damaged or unreadable. */
 static void *read_record(state_store *store, const char *path, size_t expected_size,
-                         const record_owner *owner) {
+                         const record_owner *owner, bool is_replaceable) {
     FILE *file = fopen(path, "rb");
     if (!file && errno == ENOENT)
         return NULL;
@@ -91,10 +108,8 @@ static void *read_record(state_store *store, const char *path, size_t expected_s
     record_header *record = allocate_zeroed(1, size + 1);
     is_read = is_read && fread(record, 1, size, file) == size;
     if (!is_read) {
-        report_file_error("read", path, !store->is_fetch);
-        /* A fetch can replace only these three. Another record must not be overwritten. */
-        store->is_memory_only |=
-            path != store->policy_path && path != store->job_path && path != store->report_path;
+        report_file_error("read", path, false);
+        store->is_memory_only |= !is_replaceable;
     }
     if (file)
         fclose(file);
@@ -103,17 +118,21 @@ static void *read_record(state_store *store, const char *path, size_t expected_s
         compute_checksum(record, size, checksum);
     if (size < sizeof *record || memcmp(checksum, record->checksum, FG_HASH_SIZE) != 0) {
         if (is_read)
-            fprintf(stderr, "warning: ignoring %s, whose checksum is wrong\n", path);
+            report_warning("ignoring %s, whose checksum is wrong", path);
         free(record);
         return NULL;
     }
     if (size != expected_size || memcmp(&record->owner, owner, sizeof *owner) != 0)
-        exit_with_error("%s has another format_version, name or spec; use another state_directory", path);
+        exit_with_error("%s" FOREIGN_STATE_ERROR, path);
     return record;
 }
 
-static void *load_record(state_store *store, const char *path, size_t size, const record_owner *owner) {
-    record_header *record = read_record(store, path, size, owner);
+/* A fetch restores a record that `is_replaceable`. Any other unreadable record must not be overwritten. */
+static void *load_record(state_store *store, const char *name, size_t size, const record_owner *owner,
+                         bool is_replaceable) {
+    char *path = join_strings(store->directory, name);
+    record_header *record = read_record(store, path, size, owner, is_replaceable);
+    free(path);
     if (!record) {
         record = allocate_zeroed(1, size);
         record->owner = *owner;
@@ -121,14 +140,42 @@ static void *load_record(state_store *store, const char *path, size_t size, cons
     return record;
 }
 
-static bool write_record(const state_store *store, const char *path, void *record, size_t size,
-                         bool is_required) {
+static bool save_record(const state_store *store, const char *name, void *record, size_t size) {
     compute_checksum(record, size, ((record_header *)record)->checksum);
-    return !store->is_memory_only && replace_file(path, record, size, is_required);
+    char *path = join_strings(store->directory, name);
+    bool is_saved = !store->is_memory_only && replace_file(path, record, size, false);
+    free(path);
+    return is_saved;
 }
 
-static bool save_record(const state_store *store, const char *path, void *record, size_t size) {
-    return write_record(store, path, record, size, !store->is_fetch);
+static bool save_session(state_store *store) {
+    return save_record(store, "/session", store->session, sizeof *store->session);
+}
+
+static bool save_job(state_store *store) {
+    return save_record(store, "/job", store->job, sizeof *store->job);
+}
+
+static bool save_policy(state_store *store) {
+    return save_record(store, "/policy", store->policy, store->policy_size);
+}
+
+bool save_history(state_store *store) {
+    return save_record(store, "/history", store->history, sizeof *store->history);
+}
+
+bool save_addresses(state_store *store) {
+    return save_record(store, "/addresses", store->addresses, sizeof *store->addresses);
+}
+
+static bool save_revocation_record(state_store *store, bool is_revoked) {
+    store->revocation->is_revoked = is_revoked;
+    return save_record(store, "/revocation", store->revocation, sizeof *store->revocation);
+}
+
+bool save_revocation(state_store *store) {
+    bool has_revocation_marker = set_marker(store, REVOCATION_MARKER, true);
+    return save_revocation_record(store, true) || has_revocation_marker;
 }
 
 /* Versions and outcomes are valid in one cluster only, and the holder of a leaked key can forge them. */
@@ -142,122 +189,128 @@ static bool discard_cluster_state(state_store *store) {
     *store->job = (job_record){.header = session->header};
     *store->history = (history_record){.header = session->header};
     store->revocation->is_revoked = false;
-    return set_marker(store, PERMISSION_MARKER, false) && set_marker(store, REVOCATION_MARKER, false) &&
+    *store->addresses = (address_record){.header = session->header};
+    return set_marker(store, "/permission", false) && set_marker(store, REVOCATION_MARKER, false) &&
            save_session(store) && save_policy(store) && save_job(store) && save_history(store) &&
-           save_revocation(store);
+           save_revocation_record(store, false) && set_marker(store, "/addresses", false);
 }
 
 /* Releases up to 0.3.0 saved no server_record, so their state is assigned to the current key. */
-static void bind_to_server_key(state_store *store) {
+static void bind_to_server_key(state_store *store, const uint8_t server_public_key[FG_KEY_SIZE]) {
     server_record *server =
-        load_record(store, store->server_path, sizeof *server, &store->session->header.owner);
-    if (memcmp(server->server_public_key, store->server_public_key, FG_KEY_SIZE) != 0) {
-        bool has_old_state = !sodium_is_zero(server->server_public_key, FG_KEY_SIZE);
+        load_record(store, "/server", sizeof *server, &store->session->header.owner, false);
+    const uint8_t *certified_key = store->certificate->certificate.server_public_key;
+    if (memcmp(server->server_public_key, server_public_key, FG_KEY_SIZE) != 0) {
+        bool has_old_state = !sodium_is_zero(server->server_public_key, FG_KEY_SIZE) &&
+                             memcmp(certified_key, server_public_key, FG_KEY_SIZE) != 0;
         if (has_old_state) {
-            fprintf(stderr, "warning: server_public_key changed; discarding the policy and the submission\n");
+            report_warning("server_public_key changed; discarding the policy and the submission");
             has_old_state = !discard_cluster_state(store);
         }
         /* Saved last, so that the next start repeats an interrupted discard. */
-        memcpy(server->server_public_key, store->server_public_key, FG_KEY_SIZE);
-        if (has_old_state || !save_record(store, store->server_path, server, sizeof *server))
+        memcpy(server->server_public_key, server_public_key, FG_KEY_SIZE);
+        if (has_old_state || !save_record(store, "/server", server, sizeof *server))
             store->is_memory_only = true;
     }
     free(server);
 }
 
-void open_store(state_store *store, const char *directory, const provisioning *device, bool is_fetch) {
+bool open_store(state_store *store, const char *directory, const provisioning *device) {
     *store = (state_store){
-        .is_fetch = is_fetch,
         .directory = directory,
-        .server_public_key = device->server_public_key,
-        .session_path = join_strings(directory, "/session"),
-        .policy_path = join_strings(directory, "/policy"),
-        .job_path = join_strings(directory, "/job"),
-        .revocation_path = join_strings(directory, "/revocation"),
-        .history_path = join_strings(directory, "/history"),
-        .report_path = join_strings(directory, "/report"),
-        .server_path = join_strings(directory, "/server"),
         .policy_size = sizeof *store->policy + device->model.coefficient_count * sizeof(int32_t),
     };
-    lock_directory(store);
-    record_owner owner = {.format_version = STORE_FORMAT_VERSION, .agent_id = device->keys.agent_id};
-    memcpy(owner.fingerprint, device->model.fingerprint, FG_FINGERPRINT_SIZE);
-    store->session = load_record(store, store->session_path, sizeof *store->session, &owner);
-    store->policy = load_record(store, store->policy_path, store->policy_size, &owner);
-    store->job = load_record(store, store->job_path, sizeof *store->job, &owner);
-    store->revocation = load_record(store, store->revocation_path, sizeof *store->revocation, &owner);
+    if (!lock_directory(store))
+        return false;
+    record_owner owner = get_record_owner(device);
+    store->session = load_record(store, "/session", sizeof *store->session, &owner, false);
+    store->policy = load_record(store, "/policy", store->policy_size, &owner, true);
+    store->job = load_record(store, "/job", sizeof *store->job, &owner, true);
+    store->addresses = load_record(store, "/addresses", sizeof *store->addresses, &owner, true);
+    store->revocation = load_record(store, "/revocation", sizeof *store->revocation, &owner, false);
     store->revocation->is_revoked |= has_marker(store, REVOCATION_MARKER);
-    store->history = load_record(store, store->history_path, sizeof *store->history, &owner);
-    store->report = load_record(store, store->report_path, sizeof *store->report, &owner);
+    store->history = load_record(store, "/history", sizeof *store->history, &owner, false);
+    store->certificate = load_record(store, "/certificate", sizeof *store->certificate, &owner, false);
+    store->is_policy_from_old_key = has_marker(store, OLD_KEY_MARKER);
     /* Only a misused key takes the counter this far. With a new key it must start again. */
     if (store->session->last_counter > UINT32_MAX / 2)
         store->session->last_counter = 0;
-    bind_to_server_key(store);
+    bind_to_server_key(store, device->server_public_key);
+    return true;
 }
 
-void unlock_store(state_store *store) {
-    set_records_lock(store, F_UNLCK);
+fg_client_state get_saved_state(const state_store *store) {
+    const session_record *session = store->session;
+    fg_client_state state = {.last_counter = session->last_counter,
+                             .last_sequence = session->last_sequence,
+                             .highest_version_seen = session->highest_version_seen,
+                             .policy_version = store->policy->version,
+                             .is_revoked = store->revocation->is_revoked,
+                             .accepts_status = store->job->accepts_status,
+                             .settings = store->job->settings,
+                             .submission = session->submission,
+                             .outcome = session->outcome,
+                             .certificate = store->certificate->certificate,
+                             .is_policy_from_old_key = store->is_policy_from_old_key};
+    memcpy(state.cookie, session->cookie, FG_COOKIE_SIZE);
+    return state;
 }
 
-/* A fetch owns highest_version_seen, and a submit the submission. They share the counter. */
-static void merge_session(state_store *store, session_record *saved) {
-    session_record *session = store->session;
-    if (saved->last_counter > session->last_counter && saved->last_counter <= UINT32_MAX / 2)
-        session->last_counter = saved->last_counter;
-    if (!store->is_fetch) {
-        session->highest_version_seen = saved->highest_version_seen;
-        return;
+/* Returns true if the session has changed. Every new submission has another sequence number. */
+static bool update_session(session_record *session, const fg_client_state *state) {
+    if (session->last_counter == state->last_counter && session->outcome.code == state->outcome.code &&
+        session->submission.sequence == state->submission.sequence &&
+        session->highest_version_seen == state->highest_version_seen &&
+        memcmp(session->cookie, state->cookie, FG_COOKIE_SIZE) == 0)
+        return false;
+    session->last_counter = state->last_counter;
+    session->last_sequence = state->last_sequence;
+    memcpy(session->cookie, state->cookie, FG_COOKIE_SIZE);
+    session->highest_version_seen = state->highest_version_seen;
+    session->submission = state->submission;
+    session->outcome = state->outcome;
+    return true;
+}
+
+/* The certificate is saved last, so no start finds it with a record of the old key. A failure is repeated. */
+static void save_new_key(state_store *store, const fg_client_state *state) {
+    certificate_record record = {store->certificate->header, state->certificate};
+    store->is_policy_from_old_key |= state->is_policy_from_old_key;
+    if (!store->is_memory_only && set_marker(store, OLD_KEY_MARKER, store->is_policy_from_old_key) &&
+        (state->is_policy_from_old_key || save_policy(store)) && save_session(store) && save_job(store) &&
+        save_history(store) && save_addresses(store) &&
+        set_marker(store, REVOCATION_MARKER, state->is_revoked) &&
+        save_revocation_record(store, state->is_revoked) &&
+        save_record(store, "/certificate", &record, sizeof record))
+        *store->certificate = record;
+}
+
+bool save_state(state_store *store, const fg_client_state *state) {
+    /* The settings are saved before the version that they belong to. */
+    job_record *job = store->job;
+    if (job->accepts_status != state->accepts_status ||
+        memcmp(job->settings.digest, state->settings.digest, FG_SETTINGS_DIGEST_SIZE) != 0) {
+        job->accepts_status = state->accepts_status;
+        job->settings = state->settings;
+        save_job(store);
     }
-    saved->last_counter = session->last_counter;
-    saved->highest_version_seen = session->highest_version_seen;
-    memcpy(saved->cookie, session->cookie, FG_COOKIE_SIZE);
-    *session = *saved;
-}
-
-void relock_store(state_store *store) {
-    set_records_lock(store, F_WRLCK);
-    if (store->is_memory_only)
-        return;
-    const record_owner *owner = &store->session->header.owner;
-    server_record *server = read_record(store, store->server_path, sizeof *server, owner);
-    if (server && memcmp(server->server_public_key, store->server_public_key, FG_KEY_SIZE) != 0)
-        exit_with_error("another command opened state_directory=%s with another server_public_key",
-                        store->directory);
-    session_record *saved = read_record(store, store->session_path, sizeof *saved, owner);
-    if (saved)
-        merge_session(store, saved);
-    if (!store->is_fetch) {
-        free(store->report);
-        store->report = load_record(store, store->report_path, sizeof *store->report, owner);
+    if (store->is_policy_outdated || store->policy->version != state->policy_version) {
+        store->policy->version = state->policy_version;
+        store->is_policy_outdated = false;
+        save_policy(store);
     }
-    free(saved);
-    free(server);
+    if (store->is_policy_from_old_key && !state->is_policy_from_old_key)
+        store->is_policy_from_old_key = !(save_policy(store) && set_marker(store, OLD_KEY_MARKER, false));
+    if (update_session(store->session, state))
+        store->is_session_outdated = !save_session(store);
+    if (state->certificate.generation &&
+        memcmp(&state->certificate, &store->certificate->certificate, sizeof state->certificate) != 0)
+        save_new_key(store, state);
+    return !store->is_session_outdated && !store->is_memory_only;
 }
 
-bool save_session(state_store *store) {
-    return save_record(store, store->session_path, store->session, sizeof *store->session);
-}
-
-bool save_job(state_store *store) {
-    return save_record(store, store->job_path, store->job, sizeof *store->job);
-}
-
-bool save_revocation(state_store *store) {
-    return save_record(store, store->revocation_path, store->revocation, sizeof *store->revocation);
-}
-
-bool save_report(state_store *store) {
-    bool is_saved = write_record(store, store->report_path, store->report, sizeof *store->report, false);
-    /* A submit would replace the cluster's copy with the outdated report. Deletion needs no free block. */
-    if (!is_saved && !store->is_memory_only && unlink(store->report_path) != 0 && errno != ENOENT)
-        report_file_error("delete", store->report_path, false);
-    return is_saved;
-}
-
-bool save_history(state_store *store) {
-    return save_record(store, store->history_path, store->history, sizeof *store->history);
-}
-
-bool save_policy(state_store *store) {
-    return save_record(store, store->policy_path, store->policy, store->policy_size);
+bool retry_session_save(state_store *store) {
+    if (store->is_session_outdated)
+        store->is_session_outdated = !save_session(store);
+    return !store->is_session_outdated && !store->is_memory_only;
 }

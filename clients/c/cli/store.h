@@ -2,7 +2,10 @@
 #ifndef FLEETGRAD_STORE_H
 #define FLEETGRAD_STORE_H
 
+#include "fleetgrad_client.h"
 #include "provisioning.h"
+
+#define FOREIGN_STATE_ERROR " has another format_version, name or spec; use another state_directory"
 
 typedef struct {
     uint32_t format_version;
@@ -45,12 +48,15 @@ typedef struct {
     bool is_revoked;
 } revocation_record;
 
-/* What the last fetch command reported. Every request with a fetch replaces the cluster's copy. */
 typedef struct {
     record_header header;
-    uint8_t fault, activity, is_recorded;
-    uint32_t last_counter; /* If the session's differs, a request that is not recorded here was sent. */
-} report_record;
+    fg_address_list list;
+} address_record;
+
+typedef struct {
+    record_header header;
+    fg_certificate certificate;
+} certificate_record;
 
 enum {
     MAX_HISTORY_COUNT = 256
@@ -71,43 +77,44 @@ typedef struct {
 } history_record;
 
 typedef struct {
-    bool is_fetch;       /* If true, every failure of the disk is only a warning. */
     bool is_memory_only; /* The directory is not locked, or has another cluster's records. None is written. */
+    bool is_session_outdated, is_policy_outdated; /* The file differs from the record. */
     int lock_descriptor;
     const char *directory;
-    const uint8_t *server_public_key;
-    char *session_path, *policy_path, *job_path, *revocation_path, *history_path, *server_path;
-    char *report_path;
-    report_record *report;
     revocation_record *revocation;
     job_record *job;
+    address_record *addresses;
+    certificate_record *certificate; /* As saved. */
+    bool is_policy_from_old_key;     /* As saved. */
     session_record *session;
     history_record *history;
     policy_record *policy;
     size_t policy_size;
 } state_store;
 
-/* Creates or loads the directory, and locks it. One fetch and one submit can have it open together. A damaged
- * file counts as absent. What was saved under another server_public_key is discarded. */
-void open_store(state_store *store, const char *directory, const provisioning *device, bool is_fetch);
+record_owner get_record_owner(const provisioning *device);
 
-/* A command holds the lock except while it waits. relock_store loads what the other one has changed. */
-void unlock_store(state_store *store);
-void relock_store(state_store *store);
+/* Creates or loads the directory, and locks it. Returns false if another process has the lock. A failure of
+ * the disk is only a warning, and a damaged file counts as absent. What was saved under another
+ * server_public_key is discarded. */
+bool open_store(state_store *store, const char *directory, const provisioning *device);
+
+/* Returns false, and makes the store memory-only, if its lock file was deleted or replaced. */
+bool check_store_lock(state_store *store);
+
+fg_client_state get_saved_state(const state_store *store);
+
+/* Writes the records that have changed. Returns false if the session stays in memory. */
+bool save_state(state_store *store, const fg_client_state *state);
 
 /* These return false if the record stays in memory. */
-bool save_session(state_store *store);
-bool save_policy(state_store *store);
-bool save_job(state_store *store);
+bool retry_session_save(state_store *store);
 bool save_revocation(state_store *store);
-bool save_report(state_store *store);
 bool save_history(state_store *store);
+bool save_addresses(state_store *store);
 
 /* A marker is an empty file, so it needs no data block. `name` starts with a slash. */
-#define PERMISSION_MARKER "/permission" /* A fetch has printed a lease, and no stop has arrived since. */
-#define RENEWAL_MARKER "/renewal"       /* No stop has arrived since the running download began. */
-#define ROLLBACK_MARKER "/rollback"     /* A fetch saved a policy after ROLLED_BACK, and did not complete. */
-#define REVOCATION_MARKER "/revoked"    /* Holds even if revocation_record does not fit the disk. */
+#define ROLLBACK_MARKER "/rollback" /* No fetch has printed a valid version since a rollback. */
 
 bool has_marker(const state_store *store, const char *name);
 

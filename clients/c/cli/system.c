@@ -12,25 +12,27 @@
 #include <time.h>
 #include <unistd.h>
 
-static const char *_Atomic error_result;
-static volatile sig_atomic_t is_sigterm_deferred, is_sigterm_pending;
+/* The timeout of poll does not count during suspension, so this bounds the delay of a timer after it. */
+enum {
+    MAX_POLL_MILLISECONDS = 10000
+};
 
-static void handle_termination(int signal_number) {
-    if (signal_number == SIGTERM && is_sigterm_deferred) {
-        is_sigterm_pending = true;
-        return;
-    }
-    const char *line = error_result;
-    if (line && (write(STDOUT_FILENO, line, strlen(line)) < 0 || write(STDOUT_FILENO, "\n", 1) < 0))
-        _Exit(EXIT_FAILURE);
-    signal(signal_number, SIG_DFL);
-    raise(signal_number);
-    if (getpid() == 1) /* The kernel discards signals with the default action for PID 1. */
+static void (*diagnostic_handler)(bool is_error, const char *text);
+static volatile sig_atomic_t pending_signal;
+static int signal_pipe[2] = {-1, -1};
+
+static void record_signal(int signal_number) {
+    int error_number = errno;
+    if (!pending_signal && write(signal_pipe[1], "", 1) < 0)
         _Exit(128 + signal_number);
+    pending_signal = signal_number;
+    errno = error_number;
 }
 
-static void install_termination_handler(void) {
-    struct sigaction action = {.sa_handler = handle_termination, .sa_flags = SA_RESTART}, old_action;
+void defer_termination_signals(void) {
+    if (pipe(signal_pipe) != 0)
+        report_file_error("create", "a pipe", true);
+    struct sigaction action = {.sa_handler = record_signal}, old_action;
     sigemptyset(&action.sa_mask);
     const int signal_numbers[] = {SIGINT, SIGTERM};
     for (size_t index = 0; index < 2; index++)
@@ -38,30 +40,37 @@ static void install_termination_handler(void) {
             sigaction(signal_numbers[index], &action, NULL);
 }
 
-void set_error_result(const char *line) {
-    error_result = line;
-    install_termination_handler();
+int get_signal_descriptor(void) {
+    return signal_pipe[0];
 }
 
-void set_termination_deferred(bool is_deferred) {
-    is_sigterm_deferred = is_deferred;
-    install_termination_handler();
-    if (!is_deferred && is_sigterm_pending)
-        raise(SIGTERM);
+int get_pending_signal(void) {
+    return pending_signal;
 }
 
-bool is_termination_pending(void) {
-    return is_sigterm_pending;
+void set_diagnostic_handler(void (*handle_diagnostic)(bool is_error, const char *text)) {
+    diagnostic_handler = handle_diagnostic;
+}
+
+static void report_diagnostic(bool is_error, const char *format, va_list arguments) {
+    char text[MAX_DIAGNOSTIC_SIZE];
+    vsnprintf(text, sizeof text, format, arguments);
+    fprintf(stderr, "%s: %s\n", is_error ? "error" : "warning", text);
+    if (diagnostic_handler)
+        diagnostic_handler(is_error, text);
+}
+
+void report_warning(const char *format, ...) {
+    va_list arguments;
+    va_start(arguments, format);
+    report_diagnostic(false, format, arguments);
+    va_end(arguments);
 }
 
 void exit_with_error(const char *format, ...) {
-    if (error_result)
-        puts(error_result);
     va_list arguments;
     va_start(arguments, format);
-    fputs("error: ", stderr);
-    vfprintf(stderr, format, arguments);
-    fputc('\n', stderr);
+    report_diagnostic(true, format, arguments);
     va_end(arguments);
     /* Callers still hold their buffers, so exit handlers, such as a leak check, must not run. */
     fflush(NULL);
@@ -97,7 +106,7 @@ char *join_strings(const char *prefix, const char *suffix) {
 void report_file_error(const char *operation, const char *path, bool is_required) {
     if (is_required)
         exit_with_error("cannot %s %s: %s", operation, path, strerror(errno));
-    fprintf(stderr, "warning: cannot %s %s: %s\n", operation, path, strerror(errno));
+    report_warning("cannot %s %s: %s", operation, path, strerror(errno));
 }
 
 bool sync_parent_directory(const char *path) {
@@ -108,6 +117,14 @@ bool sync_parent_directory(const char *path) {
         close(directory);
     free(path_copy);
     return is_synced;
+}
+
+bool create_empty_file(const char *path) {
+    int descriptor = creat(path, 0600);
+    bool is_created = descriptor >= 0 && close(descriptor) == 0 && sync_parent_directory(path);
+    if (!is_created)
+        report_file_error("create", path, false);
+    return is_created;
 }
 
 bool replace_file(const char *path, const void *data, size_t size, bool is_required) {
@@ -138,4 +155,11 @@ int64_t get_monotonic_milliseconds(void) {
     clock_gettime(CLOCK_MONOTONIC, &now);
 #endif
     return (int64_t)now.tv_sec * 1000 + now.tv_nsec / 1000000;
+}
+
+int compute_poll_timeout(int64_t end_time) {
+    int64_t now = get_monotonic_milliseconds();
+    if (end_time <= now)
+        return 0;
+    return end_time - now < MAX_POLL_MILLISECONDS ? (int)(end_time - now) : MAX_POLL_MILLISECONDS;
 }

@@ -1,4 +1,5 @@
 /* The controller's side of docs/protocol.md, whose terms and field names this header uses.
+ * fleetgrad_client.h combines these functions into a state machine.
  *
  * No function performs I/O, allocates memory, reads a clock, draws random numbers or has global state. The
  * caller owns every buffer; `name[n]` in a comment is its element count. Call sodium_init() first. */
@@ -9,8 +10,8 @@
 #include <stddef.h>
 #include <stdint.h>
 
-#define FG_RELEASE {0, 7, 0}
-#define FG_LEASE_SECONDS (96 * 3600L)
+#define FG_RELEASE {0, 8, 0}
+#define FG_LEASE_SECONDS (96 * 3600L) /* Unless a reply states another duration. */
 
 enum {
     FG_KEY_SIZE = 32,
@@ -20,6 +21,12 @@ enum {
     FG_FINGERPRINT_SIZE = 4,
     FG_SUBMISSION_DIGEST_SIZE = 8,
     FG_SETTINGS_DIGEST_SIZE = 4,
+    FG_MAX_STOP_TOKEN_SIZE = 16,
+    FG_FLEET_ID_SIZE = 16,
+    FG_SIGNATURE_SIZE = 64,
+    FG_CERTIFICATE_MESSAGE_SIZE = 117,
+    FG_ADDRESS_DIGEST_SIZE = 4,
+    FG_MAX_ADDRESS_LIST_SIZE = 1000,
     FG_MAX_REWARD_WEIGHT_COUNT = 5,
     FG_MAX_DATAGRAM_SIZE = 1232,
     FG_MAX_REQUEST_SIZE = FG_MAX_DATAGRAM_SIZE - 37,
@@ -86,6 +93,10 @@ void fg_compute_hash(uint8_t hash[FG_HASH_SIZE], const void *data, size_t size);
 fg_status fg_derive_keys(fg_keys *keys, const char *name, const uint8_t private_key[FG_KEY_SIZE],
                          const uint8_t server_public_key[FG_KEY_SIZE]);
 
+/* Replaces the session keys of the device that `keys` belongs to. */
+fg_status fg_set_server_key(fg_keys *keys, const uint8_t private_key[FG_KEY_SIZE],
+                            const uint8_t server_public_key[FG_KEY_SIZE]);
+
 /* `request_nonce` must be new, from a cryptographic random source. */
 fg_status fg_seal_request(const fg_keys *keys, const uint8_t request_nonce[FG_NONCE_SIZE],
                           const uint8_t *plaintext, size_t plaintext_size,
@@ -95,6 +106,26 @@ fg_status fg_seal_request(const fg_keys *keys, const uint8_t request_nonce[FG_NO
 fg_status fg_open_reply(const fg_keys *keys, const uint8_t *datagram, size_t datagram_size,
                         uint8_t request_nonce[FG_NONCE_SIZE], uint8_t plaintext[FG_MAX_REPLY_SIZE],
                         size_t *plaintext_size);
+
+/* Certificates */
+
+typedef struct {
+    uint8_t public_key[FG_KEY_SIZE], fleet_id[FG_FLEET_ID_SIZE];
+} fg_root;
+
+typedef struct {
+    uint64_t generation; /* 0 if there is no certificate. */
+    uint8_t server_public_key[FG_KEY_SIZE], signature[FG_SIGNATURE_SIZE];
+} fg_certificate;
+
+void fg_encode_certificate_request(uint64_t known_generation, const uint8_t nonce[FG_NONCE_SIZE],
+                                   uint8_t datagram[FG_CERTIFICATE_MESSAGE_SIZE]);
+
+/* Returns FG_MALFORMED for any other datagram. The result is unverified. */
+fg_status fg_decode_certificate_reply(const uint8_t *datagram, size_t size, fg_certificate *certificate);
+
+/* Returns true only if `root` has signed `certificate`, and its generation exceeds `known_generation`. */
+bool fg_verify_certificate(const fg_root *root, const fg_certificate *certificate, uint64_t known_generation);
 
 /* Messages */
 
@@ -111,6 +142,10 @@ typedef enum {
     FG_OUTCOME_OVERLOADED,
     FG_OUTCOME_UNKNOWN,
 } fg_outcome_code;
+
+static inline bool fg_is_terminal(fg_outcome_code code) {
+    return code >= FG_OUTCOME_APPLIED && code < FG_OUTCOME_PENDING;
+}
 
 typedef enum {
     FG_SERVED,
@@ -167,6 +202,11 @@ typedef struct {
 } fg_fetch;
 
 typedef struct {
+    uint8_t size; /* 0 if there is no token. */
+    uint8_t data[FG_MAX_STOP_TOKEN_SIZE];
+} fg_stop_token;
+
+typedef struct {
     uint32_t counter;
     uint8_t cookie[FG_COOKIE_SIZE];
     uint64_t highest_version_seen;
@@ -178,8 +218,13 @@ typedef struct {
     const fg_submission *submission; /* NULL if there is none. */
     const fg_settings *settings; /* NULL omits the status section, as required until accepts_status. */
     uint8_t fault;               /* In the status section: why gradients are withheld, or 0. */
-    bool has_report;             /* Set it in each fetch. After FG_REFUSAL_MALFORMED, retry without. */
+    bool has_report;             /* Set it in each fetch and poll. */
     fg_activity activity;
+    bool has_sections;        /* After FG_REFUSAL_MALFORMED, retry without. */
+    fg_stop_token stop_token; /* In the section list: that of the last stop that the device has applied. */
+    bool is_poll;             /* Needs has_sections, and no fetch, submission, query or recovery. */
+    bool requests_addresses; /* Only in a poll. Pad it to 96 sealed bytes more than the list has. */
+    const fg_root *root;     /* In the section list of a fetch: the root that the device trusts, or NULL. */
 } fg_request;
 
 typedef struct {
@@ -209,7 +254,7 @@ typedef struct {
     size_t data_size;
 } fg_part;
 
-/* A refusal has only the first three fields. */
+/* A refusal has only the first three fields, and stop_token. */
 typedef struct {
     fg_refusal_reason refusal_reason;
     uint8_t cookie[FG_COOKIE_SIZE];
@@ -225,7 +270,24 @@ typedef struct {
     bool needs_settings; /* Fetch with a status section before you compute a gradient. */
     fg_settings settings;
     bool may_act; /* Act on fg_get_lease_seconds instead: replies can be reordered. */
+    fg_stop_token stop_token;
+    uint32_t lease_seconds;
+    bool is_poll; /* It has no schedule, outcome, settings or part. */
+    uint8_t address_digest[FG_ADDRESS_DIGEST_SIZE];
+    uint16_t announced_list_size; /* 0 without an address summary. */
+    const uint8_t *address_list;  /* [address_list_size], which is 0 unless a poll asked for it. */
+    size_t address_list_size;
 } fg_reply;
+
+typedef struct {
+    bool is_active;
+    uint16_t udp_port, http_port;
+    char host[256];
+} fg_address;
+
+/* Reads the entry of an address list at `offset`, and advances that. Returns false at the end of the list, and
+ * at an invalid entry. */
+bool fg_read_address(const uint8_t *list, size_t list_size, size_t *offset, fg_address *address);
 
 /* `gradients` has one or two elements, by ascending block_index. */
 fg_status fg_create_submission(const fg_model *model, uint32_t sequence, uint64_t base_version,
@@ -255,7 +317,7 @@ size_t fg_select_blocks(const fg_model *model, const fg_schedule *schedule, uint
 /* Permission to act. Times are milliseconds on a monotonic clock that also counts during suspension. */
 
 typedef struct {
-    int64_t expiry_time, stop_time;
+    int64_t expiry_time, stop_time, renewal_time;
     bool is_revoked; /* Permanent: save it. The times are invalid after a restart. */
     /* Never act on a lower version, even with a lease. Save it together with highest_version_seen. */
     uint64_t min_valid_version;
@@ -271,13 +333,23 @@ bool fg_update_lease(fg_lease *lease, bool has_fetch, const fg_reply *reply, int
 /* Returns for how long the device may still act. */
 uint32_t fg_get_lease_seconds(const fg_lease *lease, int64_t now);
 
-/* Check of the measured returns, as docs/controller.md describes. Start with a zeroed structure. */
+/* Check of the measured returns, as docs/controller.md describes. Start with a zeroed structure, and set random_state
+ * to a random value. With 0, only the differences between the devices' returns make their orders of episodes differ. */
+
+enum { FG_RETURN_HISTORY_LENGTH = 256 };
 
 typedef struct {
-    uint32_t episode_count, remaining_count, delay_count, decline_delay_count;
-    double mean, variance, cumulative_drop, policy_advantage, fallback_return, fallback_sum, min_mean, pair_margin;
-    bool keeps_reference, has_min_mean;
+    uint64_t random_state;
+    double evidence[2], scale, margin, first_return, returns[FG_RETURN_HISTORY_LENGTH];
+    uint32_t history_count, interval_reduction, elapsed_count, unmeasured_count;
+    bool is_refused, is_in_pair, pair_arm, has_first_return, follows_clear_loss, is_policy[FG_RETURN_HISTORY_LENGTH];
 } fg_return_check;
+
+#define FG_RETURN_CHECK_SIZE (FG_HASH_SIZE + sizeof(fg_return_check))
+
+/* Save the data after each episode, and decode it after a restart on the same platform. A failure changes nothing. */
+void fg_encode_return_check(const fg_return_check *check, uint8_t data[FG_RETURN_CHECK_SIZE]);
+fg_status fg_decode_return_check(fg_return_check *check, const uint8_t *data, size_t size);
 
 /* Returns false if the next episode must run the fallback. */
 bool fg_allows_policy(const fg_return_check *check);

@@ -19,8 +19,14 @@ fg_status fg_derive_keys(fg_keys *keys, const char *name, const uint8_t private_
     fg_compute_hash(hash, name, strlen(name));
     fg_reader reader = {.data = hash, .remaining_size = sizeof hash};
     keys->agent_id = fg_read_integer(&reader, 8) & INT64_MAX;
-    if (crypto_scalarmult_base(keys->public_key, private_key) != 0 ||
-        crypto_kx_client_session_keys(keys->reply_key, keys->request_key, keys->public_key, private_key,
+    if (crypto_scalarmult_base(keys->public_key, private_key) != 0)
+        return FG_INVALID_ARGUMENT;
+    return fg_set_server_key(keys, private_key, server_public_key);
+}
+
+fg_status fg_set_server_key(fg_keys *keys, const uint8_t private_key[FG_KEY_SIZE],
+                            const uint8_t server_public_key[FG_KEY_SIZE]) {
+    if (crypto_kx_client_session_keys(keys->reply_key, keys->request_key, keys->public_key, private_key,
                                       server_public_key) != 0)
         return FG_INVALID_ARGUMENT;
     return FG_OK;

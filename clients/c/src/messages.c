@@ -2,7 +2,13 @@
 #include "internal.h"
 
 enum {
-    MESSAGE_VERSION = 1
+    MESSAGE_VERSION = 1,
+    STOP_TOKEN_SECTION = 1,
+    LEASE_SECTION = 2,
+    ADDRESS_SUMMARY_SECTION = 3,
+    ADDRESS_LIST_SECTION = 4,
+    ROOT_SECTION = 5,
+    POLL_REPLY_STATUS = 128
 };
 enum {
     HAS_FETCH = 1,
@@ -10,7 +16,9 @@ enum {
     WAITS_FOR_OUTCOME = 4,
     RECOVERS_SEQUENCE = 8,
     HAS_STATUS = 16,
-    HAS_REPORT = 32
+    HAS_REPORT = 32,
+    REQUEST_HAS_SECTIONS = 64,
+    IS_POLL = 128
 };
 enum {
     HAS_PART = 1,
@@ -19,7 +27,8 @@ enum {
     ACCEPTS_STATUS = 8,
     NEEDS_SETTINGS = 16,
     HAS_SETTINGS = 32,
-    CONTROL_GROUP = 64
+    CONTROL_GROUP = 64,
+    REPLY_HAS_SECTIONS = 128
 };
 
 fg_status fg_create_submission(const fg_model *model, uint32_t sequence, uint64_t base_version,
@@ -50,18 +59,46 @@ fg_query fg_create_query(const fg_submission *submission) {
     return query;
 }
 
+static void write_sections(fg_writer *writer, const fg_request *request) {
+    const fg_stop_token *token = &request->stop_token;
+    fg_write_integer(writer, (token->size ? 1u : 0u) + request->requests_addresses + (request->root ? 1u : 0u), 1);
+    if (token->size) {
+        fg_write_integer(writer, STOP_TOKEN_SECTION, 1);
+        fg_write_integer(writer, token->size, 2);
+        fg_write_bytes(writer, token->data, token->size);
+    }
+    if (request->requests_addresses) {
+        fg_write_integer(writer, ADDRESS_LIST_SECTION, 1);
+        fg_write_integer(writer, 0, 2);
+    }
+    if (request->root) {
+        _Static_assert(sizeof *request->root == FG_KEY_SIZE + FG_FLEET_ID_SIZE, "fg_root has no padding");
+        uint8_t hash[FG_HASH_SIZE];
+        fg_compute_hash(hash, request->root, sizeof *request->root);
+        fg_write_integer(writer, ROOT_SECTION, 1);
+        fg_write_integer(writer, FG_FINGERPRINT_SIZE, 2);
+        fg_write_bytes(writer, hash, FG_FINGERPRINT_SIZE);
+    }
+}
+
 fg_status fg_encode_request(const fg_model *model, const fg_request *request,
                             uint8_t plaintext[FG_MAX_REQUEST_SIZE], size_t *plaintext_size) {
     const fg_fetch *fetch = &request->fetch;
     const fg_submission *submission = request->submission;
     if (request->query_count > FG_MAX_QUERY_COUNT || fetch->part_count > FG_MAX_FETCH_PART_COUNT ||
         (request->waits_for_outcome && (!submission || fetch->part_count)) ||
-        (submission && submission->payload_size > FG_MAX_PAYLOAD_SIZE))
+        (submission && submission->payload_size > FG_MAX_PAYLOAD_SIZE) ||
+        request->stop_token.size > FG_MAX_STOP_TOKEN_SIZE)
         return FG_INVALID_ARGUMENT;
     int flags = (fetch->part_count ? HAS_FETCH : 0) | (submission ? HAS_SUBMISSION : 0) |
                 (request->waits_for_outcome ? WAITS_FOR_OUTCOME : 0) |
                 (request->recovers_sequence ? RECOVERS_SEQUENCE : 0) | (request->settings ? HAS_STATUS : 0) |
-                (request->has_report ? HAS_REPORT : 0);
+                (request->has_report ? HAS_REPORT : 0) | (request->has_sections ? REQUEST_HAS_SECTIONS : 0);
+    if (request->is_poll) {
+        if (request->query_count || (flags & ~(HAS_STATUS | HAS_REPORT)) != REQUEST_HAS_SECTIONS)
+            return FG_INVALID_ARGUMENT;
+        flags |= IS_POLL;
+    }
     memset(plaintext, 0, FG_MAX_REQUEST_SIZE);
     fg_writer writer = {.data = plaintext, .capacity = FG_MAX_REQUEST_SIZE};
     fg_write_integer(&writer, MESSAGE_VERSION, 1);
@@ -71,6 +108,8 @@ fg_status fg_encode_request(const fg_model *model, const fg_request *request,
     fg_write_integer(&writer, request->highest_version_seen, 8);
     fg_write_integer(&writer, (uint64_t)flags, 1);
     fg_write_integer(&writer, request->query_count, 1);
+    if (request->has_sections)
+        write_sections(&writer, request);
     if (request->settings) {
         fg_write_bytes(&writer, request->settings->digest, FG_SETTINGS_DIGEST_SIZE);
         fg_write_integer(&writer, request->fault, 1);
@@ -96,6 +135,77 @@ fg_status fg_encode_request(const fg_model *model, const fg_request *request,
     }
     *plaintext_size = request->is_padded ? FG_MAX_REQUEST_SIZE : writer.size;
     return writer.has_overrun ? FG_TOO_LARGE : FG_OK;
+}
+
+bool fg_read_address(const uint8_t *list, size_t list_size, size_t *offset, fg_address *address) {
+    if (*offset >= list_size)
+        return false;
+    fg_reader reader = {.data = list + *offset, .remaining_size = list_size - *offset};
+    address->is_active = fg_read_integer(&reader, 1);
+    address->udp_port = (uint16_t)fg_read_integer(&reader, 2);
+    address->http_port = (uint16_t)fg_read_integer(&reader, 2);
+    size_t host_size = (size_t)fg_read_integer(&reader, 1);
+    const uint8_t *host = fg_read_span(&reader, host_size);
+    if (reader.has_overrun || !host_size || !address->udp_port || !address->http_port)
+        return false;
+    for (size_t index = 0; index < host_size; index++) {
+        if (host[index] <= ' ' || host[index] > '~')
+            return false;
+        address->host[index] = (char)host[index];
+    }
+    address->host[host_size] = 0;
+    *offset = list_size - reader.remaining_size;
+    return true;
+}
+
+static bool read_addresses(fg_reader *summary, fg_reply *reply) {
+    if (summary->remaining_size) {
+        fg_read_bytes(summary, reply->address_digest, FG_ADDRESS_DIGEST_SIZE);
+        reply->announced_list_size = (uint16_t)fg_read_integer(summary, 2);
+    }
+    fg_address address;
+    size_t offset = 0;
+    bool has_active_address = false;
+    while (fg_read_address(reply->address_list, reply->address_list_size, &offset, &address))
+        has_active_address |= address.is_active;
+    return !summary->has_overrun && !summary->remaining_size && offset == reply->address_list_size &&
+           offset <= FG_MAX_ADDRESS_LIST_SIZE && (has_active_address || !offset);
+}
+
+static bool read_sections(fg_reader *reader, fg_reply *reply) {
+    fg_stop_token *token = &reply->stop_token;
+    fg_reader lease = {0}, summary = {0};
+    const uint8_t *token_body = NULL;
+    size_t token_size = 0;
+    for (uint64_t section_count = fg_read_integer(reader, 1); section_count > 0; section_count--) {
+        uint64_t type = fg_read_integer(reader, 1);
+        size_t size = (size_t)fg_read_integer(reader, 2);
+        const uint8_t *body = fg_read_span(reader, size);
+        if (type == STOP_TOKEN_SECTION) {
+            token_body = body;
+            token_size = size;
+        } else if (type == LEASE_SECTION && reply->refusal_reason == FG_SERVED && !reply->is_poll) {
+            lease = (fg_reader){.data = body, .remaining_size = size};
+        } else if (type == ADDRESS_SUMMARY_SECTION && reply->refusal_reason == FG_SERVED) {
+            summary = (fg_reader){.data = body, .remaining_size = size};
+        } else if (type == ADDRESS_LIST_SECTION && reply->is_poll) {
+            reply->address_list = body;
+            reply->address_list_size = size;
+        }
+    }
+    if (reader->has_overrun || token_size > FG_MAX_STOP_TOKEN_SIZE || (lease.data && lease.remaining_size != 4))
+        return false;
+    if (lease.data)
+        reply->lease_seconds = (uint32_t)fg_read_integer(&lease, 4);
+    token->size = (uint8_t)token_size;
+    if (token_size)
+        memcpy(token->data, token_body, token_size);
+    return read_addresses(&summary, reply);
+}
+
+static bool read_refusal(fg_reader *reader, fg_reply *refusal) {
+    refusal->refusal_value = (uint32_t)fg_read_integer(reader, 4);
+    return !reader->remaining_size || read_sections(reader, refusal);
 }
 
 static bool read_schedule(fg_reader *reader, fg_schedule *schedule) {
@@ -154,17 +264,24 @@ static bool read_part(fg_reader *reader, fg_part *part) {
 
 static bool read_served_reply(fg_reader *reader, fg_reply *reply) {
     uint64_t flags = fg_read_integer(reader, 1);
-    reply->has_part = flags & HAS_PART;
     reply->is_address_validated = flags & ADDRESS_VALIDATED;
     reply->is_rolled_back = flags & ROLLED_BACK;
+    reply->may_act = !(flags & CONTROL_GROUP);
+    if (reply->is_poll) {
+        reply->lease_seconds = (uint32_t)fg_read_integer(reader, 4);
+        return !(flags & REPLY_HAS_SECTIONS) || read_sections(reader, reply);
+    }
+    reply->lease_seconds = FG_LEASE_SECONDS;
+    reply->has_part = flags & HAS_PART;
     reply->accepts_status = flags & ACCEPTS_STATUS;
     reply->needs_settings = flags & NEEDS_SETTINGS;
     reply->has_settings = flags & HAS_SETTINGS;
-    reply->may_act = !(flags & CONTROL_GROUP);
     reply->highest_sequence = (uint32_t)fg_read_integer(reader, 4);
     if (!read_schedule(reader, &reply->schedule))
         return false;
     reply->outcome_count = (uint8_t)fg_read_integer(reader, 1);
+    if (flags & REPLY_HAS_SECTIONS && !read_sections(reader, reply))
+        return false;
     reply->schedule.slot_gaps = fg_read_span(reader, reply->schedule.slot_count);
     if (reply->outcome_count > FG_MAX_QUERY_COUNT + 1)
         return false;
@@ -178,13 +295,13 @@ static bool read_served_reply(fg_reader *reader, fg_reply *reply) {
 
 fg_status fg_decode_reply(const uint8_t *plaintext, size_t plaintext_size, fg_reply *reply) {
     fg_reader reader = {.data = plaintext, .remaining_size = plaintext_size};
-    *reply = (fg_reply){.refusal_reason = (fg_refusal_reason)fg_read_integer(&reader, 1)};
+    uint64_t status = fg_read_integer(&reader, 1);
+    bool is_poll = status == POLL_REPLY_STATUS;
+    *reply = (fg_reply){.refusal_reason = is_poll ? FG_SERVED : (fg_refusal_reason)status, .is_poll = is_poll};
     fg_read_bytes(&reader, reply->cookie, FG_COOKIE_SIZE);
     if (reply->refusal_reason > FG_REFUSAL_REVOKED)
         return FG_MALFORMED;
-    if (reply->refusal_reason != FG_SERVED)
-        reply->refusal_value = (uint32_t)fg_read_integer(&reader, 4);
-    else if (!read_served_reply(&reader, reply))
+    if (!(reply->refusal_reason == FG_SERVED ? read_served_reply : read_refusal)(&reader, reply))
         return FG_MALFORMED;
     return reader.has_overrun || reader.remaining_size ? FG_MALFORMED : FG_OK;
 }

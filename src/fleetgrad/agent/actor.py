@@ -1,16 +1,15 @@
 """Acting on a real building, one step at a time, and turning its episodes into gradients."""
 
 import math
-from collections import Counter
 from typing import NamedTuple
 
 import numpy as np
 
+from fleetgrad.agent.document_directory import DocumentDirectory
 from fleetgrad.agent.input_check import WINDOW_STEP_COUNT, InputCheck
 from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.return_check import ReturnCheck
-from fleetgrad.agent.return_estimator import ReturnEstimator
 from fleetgrad.agent.sources import Gradient, LatestGradient, get_exploring_spec
 from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import InputError
@@ -23,11 +22,9 @@ from fleetgrad.protocol.messages import DeviceActivity, DeviceFault
 
 _MIN_EPISODE_COUNT = 2
 """An episode's baseline comes from the others."""
-_MAX_FAULTY_STEP_FRACTION = 0.1
-"""With more `FAULTY` steps, an episode's return is partly that of the fallback."""
+_CHECK_FILE_NAME = "return-check"
 _INCOMPLETE_EPISODE_LIMIT = 8
 """This many consecutive episodes that lack a reward are a fault, because none of them enters a gradient."""
-_POLICY_ACTIVITIES = {DeviceActivity.LATEST_VERSION, DeviceActivity.OLDER_VERSION}
 
 logger = get_logger(__name__)
 
@@ -44,7 +41,9 @@ class Actor:
     A gradient needs a batch of episodes under one policy, so for `episode_count` episodes the actor explores
     under the policy that was installed when the first began. It uses the latest policy without exploration if
     `episode_count` is 0, and while a gradient of that policy waits for a slot, as on an offline controller.
+    Nor does it explore under a stable policy, whose gradients would be stale.
     A rollback discards the batch at the next step. A `ReturnCheck` can reserve episodes for the fallback.
+    It is saved in `source.state_directory` after each episode.
     While an `InputCheck` finds a fault, `source.fault` names it and no gradient is computed.
     """
 
@@ -62,14 +61,14 @@ class Actor:
         self._policy: Policy | None = None
         self._parameters = basis.initial_parameters
         self._batch: list[list[_Step]] = []
-        """The episodes so far, including the current one. Empty while the actor does not explore."""
+        """The episodes so far, without the fallback's. Empty while the actor does not explore."""
         self._has_batch_fault = False
         self._incomplete_episode_count = 0
         self._check = ReturnCheck()
-        self._estimator = ReturnEstimator()
+        self._documents: DocumentDirectory | None = None
         self._input_check = InputCheck()
         self._rewards: list[float] = []
-        self._activities: Counter[DeviceActivity] = Counter()
+        self._activities: set[DeviceActivity] = set()
         """These two are of the current episode."""
 
     def select_action(self, policy: Policy | None, observation: FloatArray) -> SampleArray | None:
@@ -78,6 +77,10 @@ class Actor:
             raise InputError(
                 f"observation has shape {np.shape(observation)}, expected ({self._spec.observation_size},)"
             )
+        if self._documents is None and self.source.state_directory and not self._rewards:
+            self._documents = DocumentDirectory(self.source.state_directory)
+            saved_check = self._documents.read_document(_CHECK_FILE_NAME, ReturnCheck.from_document)
+            self._check = saved_check or self._check
         action = self._select_action(policy, observation)
         self._input_check.record_step(np.asarray(observation, np.float64), action)
         return action
@@ -90,17 +93,21 @@ class Actor:
             policy = None
         is_episode_start = not self._rewards
         self._rewards.append(math.nan)
-        if policy is None or (self._policy and self._policy.version < policy.min_valid_version):
+        if (
+            policy is None
+            or policy.is_stable
+            or (self._policy and self._policy.version < policy.min_valid_version)
+        ):
             self._batch = []
         if policy is None or not self._check.allows_policy:
             self._set_activity(DeviceActivity.REFUSING if policy else DeviceActivity.OFF)
-            self._batch = []
             return None
         if not self._batch:
             self._load_policy(policy)
         if (
             is_episode_start
             and self._episode_count
+            and not policy.is_stable
             and (self._batch or not self.source.has_gradient(policy.version))
         ):
             self._batch.append([])
@@ -118,20 +125,21 @@ class Actor:
         return np.asarray(actions[0]) if is_valid else None
 
     def record_reward(self, reward: float) -> None:
-        """Give the reward of the last step, even of a fallback. An episode with a missing one is left out."""
+        """Give the reward of the last step, even of a fallback. A gradient needs all of its episode's."""
         if self._rewards:
             self._rewards[-1] = float(reward)
             self._input_check.record_reward(reward)
-        if self._batch:
+        if self._batch and self._rewards and self._check.allows_policy:
             self._batch[-1][-1] = self._batch[-1][-1]._replace(reward=reward)
 
     def end_episode(self) -> None:
         self._record_return()
         is_complete = DeviceActivity.OFF in self._activities or all(map(math.isfinite, self._rewards))
         self._incomplete_episode_count = 0 if is_complete else self._incomplete_episode_count + 1
-        self._rewards, self._activities = [], Counter()
+        self._rewards, self._activities = [], set()
         fault = self._input_check.end_episode()
-        if not fault and self._incomplete_episode_count >= _INCOMPLETE_EPISODE_LIMIT:
+        lacks_rewards = self._incomplete_episode_count >= _INCOMPLETE_EPISODE_LIMIT
+        if not fault and (lacks_rewards or self._check.is_unmeasured):
             fault = DeviceFault.INVALID_REWARD
         if fault and fault != self.source.fault:
             logger.error("the actor withholds its gradients: fault=%s", fault.name)
@@ -139,6 +147,8 @@ class Actor:
         self._has_batch_fault = bool(fault) or (self._has_batch_fault and len(self._batch) > 1)
         if self._has_batch_fault and sum(map(len, self._batch)) > WINDOW_STEP_COUNT:
             self._batch = []  # no later check covers all of its steps
+        if self._check.is_refused:
+            self._batch = []  # the next pair must test the latest version
         if self._policy is None or len(self._batch) < self._episode_count:
             return
         episodes, self._batch = list(filter(_is_finite, self._batch)), []
@@ -148,22 +158,20 @@ class Actor:
             self.source.put_gradient(Gradient(self._policy, values))
 
     def _record_return(self) -> None:
-        activities = set(self._activities)
-        valid_activities = activities - {DeviceActivity.FAULTY}  # missing observations must not end the check
-        if activities == {DeviceActivity.OFF}:
-            self._check.record_reference(self._estimator.add_episode(self._rewards, is_policy=False).value)
-        elif activities == {DeviceActivity.REFUSING}:
-            self._check.record_episode(*self._estimator.add_episode(self._rewards, is_policy=False))
-        elif valid_activities and valid_activities <= _POLICY_ACTIVITIES:
-            episode_return, is_partial = self._estimator.add_episode(self._rewards, is_policy=True)
-            faulty_fraction = self._activities[DeviceActivity.FAULTY] / self._activities.total()
-            self._check.record_episode(
-                episode_return, is_partial or faulty_fraction > _MAX_FAULTY_STEP_FRACTION
-            )
+        activities = self._activities - {DeviceActivity.FAULTY}  # missing observations must not end the check
+        if self._activities == {DeviceActivity.OFF}:
+            self._check.record_reference(self._rewards)
+        elif activities and DeviceActivity.OFF not in activities:
+            was_refused = self._check.is_refused
+            self._check.record_episode(self._rewards)
+            if self._check.is_refused != was_refused:
+                logger.warning("the check of returns changed its verdict: is_refused=%s", not was_refused)
+        if self._documents:
+            self._documents.write_document(_CHECK_FILE_NAME, self._check.to_document())
 
     def _set_activity(self, activity: DeviceActivity) -> None:
         self.source.activity = activity
-        self._activities[activity] += 1
+        self._activities.add(activity)
 
     def _load_policy(self, policy: Policy) -> None:
         if self._policy is None or self._policy.version != policy.version:

@@ -3,6 +3,7 @@
 import math
 from dataclasses import replace
 from pathlib import Path
+from time import time as read_system_time
 from typing import NamedTuple, get_args
 
 import numpy as np
@@ -25,11 +26,9 @@ from fleetgrad.estimation.building_inputs import (
     convert_plan,
     convert_readings,
     convert_time,
-    select_plan_arrays,
 )
 from fleetgrad.estimation.building_model.baselines import Schedule, plan_schedule_actions
 from fleetgrad.estimation.building_model.population import Nameplate
-from fleetgrad.estimation.clock_changes import contradicts_calls
 from fleetgrad.estimation.day_records import (
     DISABLED_SETPOINT,
     DayRecord,
@@ -48,7 +47,6 @@ from fleetgrad.estimation.version_check import (
     plan_band_edge,
 )
 from fleetgrad.policy.basis import BlockBasis
-from fleetgrad.policy.network import select_actions
 from fleetgrad.protocol.messages import DeviceActivity, DeviceFault
 
 __all__ = ["BuildingController", "DayPlan", "Nameplate", "Readings", "Setpoints", "Switch"]
@@ -76,13 +74,6 @@ def _convert_checked_plan(
         arrays["outdoor_temperatures"][:] = np.nan
         return arrays, math.nan
     return arrays, readings.outdoor_temperature
-
-
-def _discard_shifted_arrays(plan: DayPlan, today: DayRecord, arrays: dict[str, FloatArray]) -> None:
-    """Remove from `arrays` and `today` what was converted for a clock change that did not occur."""
-    for name, values in select_plan_arrays(plan).items():
-        if contradicts_calls(len(values), plan.date, today.call_counts):
-            arrays[name][:] = getattr(today, name)[:] = np.nan
 
 
 class BuildingController:
@@ -128,6 +119,8 @@ class BuildingController:
         self.acting_version: int | None = None
         """The version that chose the last action, if any did."""
         self.activity = DeviceActivity.UNKNOWN
+        self.backup_setpoint: float | None = None
+        """In °C. Unless None, firmware locks the resistance heater out above this indoor temperature."""
 
     def choose_setpoint(
         self,
@@ -158,8 +151,8 @@ class BuildingController:
         if math.isnan(readings.indoor_temperature + sum(ratios)) or (has_override and math.isnan(override)):
             faults.append(DeviceFault.INVALID_SENSOR)
 
-        state = self._state = self._state or self._records.infer_control_state(override, self._rules)
-        today = undated_day = setpoints = self.acting_version = None
+        state = self._state
+        today = undated_day = setpoints = self.acting_version = self.backup_setpoint = None
         is_free = math.isnan(override) and switch != "off"
         try:
             with np.errstate(all="ignore"):
@@ -168,15 +161,13 @@ class BuildingController:
                 hour = state.estimate_hour(convert_hour(hour))
                 arrays, outdoor_temperature = _convert_checked_plan(plan, hour, readings)
                 readings = readings._replace(outdoor_temperature=outdoor_temperature)
-                state.advance_clock(time, today is not None, hour, outdoor_temperature)
+                state.advance_clock(time, today is not None, hour, outdoor_temperature, read_system_time())
                 if plan is None or today is None:
                     faults.append(DeviceFault.INVALID_CLOCK)
                     undated_day = DayRecord(0)  # it is not logged, but its forecast selects the mode
                     undated_day.apply_plan(arrays, hour)
                     undated_day.select_mode(self._nameplate, None)
                 else:
-                    today.call_counts[hour] += 1
-                    _discard_shifted_arrays(plan, today, arrays)
                     faults += self._record_inputs(today, hour, arrays, readings, panel_switch)
                     may_act = is_free and all(fault in _RECOVERABLE_FAULTS for fault in faults)
                     setpoints = self._plan_setpoints(policy if may_act else None, today, hour)
@@ -186,19 +177,24 @@ class BuildingController:
 
         is_heating = self._has_heating and state.select_mode(self._nameplate, today or undated_day, readings)
         if switch in ("heat", "cool"):
+            if setpoints is None and panel_switch == "auto":  # absent equipment does not change the season
+                setpoints = self._rules.get_own_setpoints(is_heating)
             is_heating = switch == "heat"
+        setpoints = setpoints or self._rules.get_own_setpoints(is_heating)
         indoor, can_heat = readings.indoor_temperature, switch in ("auto", "heat")
+        mode: bool | None = is_heating
         if not has_override:
             state.end_override(is_certain=occupant_setpoint is None)
         if not math.isnan(override):
             preferred = self._nameplate.preferred_temperature.item()
-            is_heating = state.hold_override(override, is_heating, switch, indoor, preferred)
-            setpoints = self._rules.convert_override(override, is_heating)
-        elif setpoints is None:
-            setpoints = self._rules.get_own_setpoints(is_heating)
+            mode = state.hold_override(override, is_heating, switch, indoor, preferred)
+            setpoints = self._rules.convert_override(override, mode)
         if policy and is_free:
             setpoints = self._rules.limit_recovery(setpoints, indoor, state.get_recovery_start(indoor))
-        setpoints = self._rules.apply_interlock(setpoints, is_heating, indoor, state.get_previous_setpoints())
+        if mode is not None:
+            setpoints = self._rules.apply_interlock(setpoints, mode, indoor, state.get_previous_setpoints())
+        if policy and is_free:
+            self.backup_setpoint = self._rules.compute_backup_setpoint(setpoints)
         state.record_setpoints(setpoints, can_heat)
         self._records.save_control_state(state)
         if today:
@@ -281,10 +277,6 @@ class BuildingController:
         acting_policy, action = self._check_result.policy, self._check_result.actions[hour].item()
         if acting_policy is None:
             return self._rules.convert_action(action, is_heating, "fallback")
-        if not self._nameplate.is_home:
-            spec, parameters = self._basis.spec, self._basis.reconstruct(acting_policy.coefficients)
-            observations = today.compute_observations(self._nameplate, hour)
-            action = select_actions(spec, parameters, observations).item()
         setpoints = self._rules.convert_action(action, is_heating, "policy")
         self.acting_version = acting_policy.version
         return setpoints

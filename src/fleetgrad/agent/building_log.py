@@ -2,18 +2,15 @@
 
 import json
 import math
-import threading
 import zlib
 from base64 import b64decode, b64encode
-from collections.abc import Callable, Iterator
+from collections.abc import Iterator
 from pathlib import Path
-from typing import TypeVar
 
-from fleetgrad.agent.control_state import ControlState, is_clock_jump
-from fleetgrad.agent.loggers import get_logger
+from fleetgrad.agent.control_state import ControlState
+from fleetgrad.agent.document_directory import DocumentDirectory
 from fleetgrad.agent.persistence import read_server_public_key
 from fleetgrad.agent.policy_sync import Policy
-from fleetgrad.agent.setpoints import SetpointRules
 from fleetgrad.agent.store import Document, FileStore
 from fleetgrad.estimation.building_inputs import Readings
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
@@ -25,11 +22,6 @@ from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import decode_update, encode_update
 from fleetgrad.protocol.messages import DeviceFault
 
-_WRITE_TIMEOUT_SECONDS = 10.0
-
-Value = TypeVar("Value")
-logger = get_logger(__name__)
-
 
 def _get_file_name(sequence: int) -> str:
     return f"day-{sequence % LOG_DAY_COUNT}"
@@ -40,19 +32,19 @@ class DayLog:
 
     def __init__(self, directory: Path, nameplate: Nameplate) -> None:
         self._directory, self._nameplate = directory, nameplate
-        self.fault = DeviceFault.NONE
-        """STORAGE from a failed read or write until the next day that follows a logged hour."""
+        self._documents = DocumentDirectory(directory)
         self._has_recorded = False
-        self._writer: threading.Thread | None = None
-        self._unsaved_documents: dict[str, Document] = {}
         self._legacy_checksums: dict[int, int] = {}
         """By sequence, of the days that a release up to 0.6.0 saved. It never updates `control-state`."""
-        self._unmarked_sequences: set[int] = set()
-        """Of the days that a release up to 0.5.0 saved, whose `is_policy` does not mark overrides."""
         names = map(_get_file_name, range(LOG_DAY_COUNT))
-        records = filter(None, (self._read_document(name, self._decode_day) for name in names))
+        records = filter(None, (self._documents.read_document(name, self._decode_day) for name in names))
         self._records = sorted(records, key=lambda record: record.sequence)
         self._legacy_checksum = self._legacy_checksums.get(self._records[-1].sequence) if self else None
+
+    @property
+    def fault(self) -> DeviceFault:
+        """STORAGE from a failed read or write until the next day that follows a logged hour."""
+        return DeviceFault.STORAGE if self._documents.has_failed else DeviceFault.NONE
 
     def __len__(self) -> int:
         return len(self._records)
@@ -66,7 +58,7 @@ class DayLog:
         A jump goes backwards, or further than the log is long. The call for the following hour confirms it.
         """
         latest = self._records[-1] if self._records else None
-        is_jump = latest and is_clock_jump(latest, time)
+        is_jump = latest and not 0 <= time - latest.latest_time <= LOG_DAY_COUNT * HOUR_COUNT
         if is_jump and time - 1 != state.unconfirmed_time:
             state.unconfirmed_time = time
             return None
@@ -74,7 +66,7 @@ class DayLog:
         if latest and not is_jump and latest.ordinal == time // HOUR_COUNT:
             return latest
         if self._has_recorded:
-            self.fault = DeviceFault.NONE
+            self._documents.has_failed = False
         today = DayRecord(time // HOUR_COUNT, latest.sequence + 1 if latest else 0)
         name = _get_file_name(today.sequence)
         self._records = [*(record for record in self if _get_file_name(record.sequence) != name), today]
@@ -99,28 +91,26 @@ class DayLog:
         is_adjacent = hour > 0 or record.ordinal == today.ordinal - 1
         return record if is_adjacent and math.isfinite(record.setpoints[hour - 1]) else None
 
-    def read_control_state(self) -> ControlState | None:
-        """Return None if the file is absent or damaged, or if an earlier release has logged a call since."""
+    def read_control_state(self) -> ControlState:
+        """Use the log if the file is absent or damaged, or if an earlier release has logged a call since."""
 
         def decode_state(document: Document) -> ControlState | None:
             if self._legacy_checksum in (None, document.get("legacy_checksum")):
                 return ControlState.from_document(document)
             # Delete the file: once the latest day is saved again, nothing shows that it is outdated.
-            self._write_document("control-state", {})
+            self._documents.write_document("control-state", {})
             return None
 
-        return self._read_document("control-state", decode_state)
-
-    def infer_control_state(self, override: float, rules: SetpointRules) -> ControlState:
-        is_unmarked = self._records and self._records[-1].sequence in self._unmarked_sequences
-        return ControlState.from_log(self._records, override, None if is_unmarked else rules)
+        if state := self._documents.read_document("control-state", decode_state):
+            return state
+        return ControlState.from_log(self._records) if self or self.fault else ControlState()
 
     def save_control_state(self, state: ControlState) -> None:
         document = state.to_document() | {"legacy_checksum": self._legacy_checksum}
-        self._write_document("control-state", document)
+        self._documents.write_document("control-state", document)
 
     def save_day(self, record: DayRecord) -> None:
-        self._write_document(_get_file_name(record.sequence), record.to_document())
+        self._documents.write_document(_get_file_name(record.sequence), record.to_document())
 
     def read_best_policy(self, spec: PolicySpec) -> Policy | None:
         def decode_policy(document: Document) -> Policy | None:
@@ -129,64 +119,28 @@ class DayLog:
             blocks = decode_update(b64decode(document["update"]), spec.block_size, spec.block_count)
             if "server_public_key" not in document:  # up to release 0.6.0, only the agent saved it
                 document["server_public_key"] = read_server_public_key(FileStore(self._directory)).hex()
-                self._write_document("best-policy", document)
+                self._documents.write_document("best-policy", document)
             return Policy(
                 int(document["version"]),
                 Coefficients(spec.block_size).add_deltas(blocks),
                 server_public_key=bytes.fromhex(document["server_public_key"]),
             )
 
-        return self._read_document("best-policy", decode_policy)
+        return self._documents.read_document("best-policy", decode_policy)
 
     def save_best_policy(self, spec: PolicySpec, policy: Policy) -> None:
         update = b64encode(encode_update(policy.coefficients.blocks)).decode()
         document = {"spec": spec.fingerprint.hex(), "version": policy.version, "update": update}
-        self._write_document("best-policy", document | {"server_public_key": policy.server_public_key.hex()})
+        self._documents.write_document(
+            "best-policy", document | {"server_public_key": policy.server_public_key.hex()}
+        )
 
     def _decode_day(self, document: Document) -> DayRecord:
         record = DayRecord.from_document(document)
         has_unknown_mode = record.is_heating is None and not record.has_plan
         record.select_mode(self._nameplate, record.is_heating)
-        if "is_policy" not in document:
-            self._unmarked_sequences.add(record.sequence)
-        elif has_unknown_mode:  # release 0.6.0 ignored the forecast of such a day
+        if has_unknown_mode and "is_policy" in document:  # release 0.6.0 ignored such a day's forecast
             record.is_heating = None
         if "is_heating_forecast" not in document:
             self._legacy_checksums[record.sequence] = zlib.crc32(json.dumps(document).encode())
         return record
-
-    def _read_document(self, name: str, decode: Callable[[Document], Value]) -> Value | None:
-        try:
-            if (document := FileStore(self._directory).read(name)) is not None:
-                return decode(document)
-            if (self._directory / name).exists():
-                raise ValueError("the checksum does not match")
-        except Exception as error:  # a damaged file can make a decoder raise anything
-            logger.error("ignoring the stored document name=%r: %r", name, error)
-            self.fault = DeviceFault.STORAGE
-        return None
-
-    def _write_document(self, name: str, document: Document) -> None:
-        """Wait at most `_WRITE_TIMEOUT_SECONDS`. While a write blocks, keep `document` for a later call."""
-        self._unsaved_documents[name] = document
-        if not (self._writer and self._writer.is_alive()):
-            documents, self._unsaved_documents = self._unsaved_documents, {}
-            self._writer = threading.Thread(target=self._write_files, args=(documents,), daemon=True)
-            try:
-                self._writer.start()
-                self._writer.join(_WRITE_TIMEOUT_SECONDS)
-            except RuntimeError:  # the process is at its task limit, so this write has no timeout
-                self._write_files(documents)
-            if not self._writer.is_alive():
-                self._writer = None
-                return
-        logger.error("cannot save name=%r yet: a write exceeds %g s", name, _WRITE_TIMEOUT_SECONDS)
-        self.fault = DeviceFault.STORAGE
-
-    def _write_files(self, documents: dict[str, Document]) -> None:
-        for name, document in documents.items():
-            try:
-                FileStore(self._directory).write(name, document)
-            except OSError as error:
-                logger.error("cannot save name=%r, which stays in memory: %r", name, error)
-                self.fault = DeviceFault.STORAGE

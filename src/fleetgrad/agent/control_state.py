@@ -1,16 +1,17 @@
 """What a controller's mode, override, interlock and recovery limit need from its earlier calls.
 
 The controller saves it after every call, so a restart changes none of them.
+An override's mode is recorded when it begins, or else is unknown. It is never inferred from the log.
 """
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple, Self
 
 import numpy as np
 
-from fleetgrad.agent.setpoints import SetpointRules, Setpoints, Switch
+from fleetgrad.agent.setpoints import Setpoints, Switch
 from fleetgrad.agent.store import Document
 from fleetgrad.arrays import FloatArray
 from fleetgrad.estimation.building_inputs import Readings, convert_number
@@ -29,8 +30,6 @@ _MAX_OUTDOOR_CHANGE = 8.0
 _MIN_MEASURED_HOUR_COUNT = 18
 _BALANCE_TEMPERATURE = 15.0
 """In °C. A building heats below this mean of fewer measured hours, which may all be at night."""
-_MAX_HOURLY_OUTDOOR_CHANGE = 3.0
-"""In K. The assumed maximum difference between an hour's logged outdoor reading and a later call's."""
 _MAX_ADJUSTMENT = 2.0
 """In K. A change of the override up to this size is an adjustment, also near the preferred temperature."""
 _SETPOINT_RANGE = (-50.0, 90.0)  # excludes DISABLED_SETPOINT
@@ -43,8 +42,8 @@ class Override(NamedTuple):
     is_from_switch: bool = False
     is_interrupted: bool = False
     """Whether it may have ended, so that only the same temperature continues it."""
-    is_inferred: bool = False
-    """Whether only the log suggests it, so that nothing continues it after an interruption."""
+    is_mode_unknown: bool = False
+    """If True, `is_heating` has no effect. `temperature` is then NaN until the panel's first reading."""
 
 
 class CallResult(NamedTuple):
@@ -53,6 +52,7 @@ class CallResult(NamedTuple):
     cooling: float = math.nan
     heating: float = math.nan
     can_heat: bool = True
+    """Whether `heating` is known to be in effect: the switch allowed it, and no hour was missed since."""
     override: Override | None = None
 
     def to_document(self) -> Document:
@@ -68,87 +68,7 @@ class CallResult(NamedTuple):
         return cls(cooling, heating, bool(document["can_heat"]), override)
 
     def interrupt_override(self) -> Self:
-        if not self.override or self.override.is_inferred:
-            return self._replace(override=None)
-        return self._replace(override=self.override._replace(is_interrupted=True))
-
-
-def _get_setpoints(day: DayRecord, hour: int) -> FloatArray:
-    return np.array([day.setpoints[hour], day.heating_setpoints[hour]])
-
-
-def _is_switch_off(day: DayRecord, hour: int) -> bool:
-    return bool((np.abs(_get_setpoints(day, hour)) == DISABLED_SETPOINT).all())
-
-
-def is_clock_jump(latest_day: DayRecord, time: int) -> bool:
-    """Return whether `time` is before the last logged hour, or over `LOG_DAY_COUNT` days after it."""
-    return not 0 <= time - latest_day.latest_time <= LOG_DAY_COUNT * HOUR_COUNT
-
-
-def _infer_measured_modes(day: DayRecord, hour: int) -> list[bool]:
-    """Return the values of `is_heating` that an outdoor reading within an hour of `hour` can select."""
-    difference = day.measured_outdoor_temperatures[hour] - _BALANCE_TEMPERATURE
-    return [bool(difference < 0)] if abs(difference) > _MAX_HOURLY_OUTDOOR_CHANGE else [True, False]
-
-
-def _infer_modes(day: DayRecord, hour: int, modes_by_sequence: Mapping[int, bool | None]) -> list[bool]:
-    """Return the possible values of `is_heating` for an override at `hour`. The last one is the default.
-
-    Without a plan, release 0.6.0 logs no mode. It uses the previous day's, or else the outdoor reading's.
-    """
-    if day.is_heating is not None:
-        return [day.is_heating]
-    if day.call_counts[hour]:  # a release after 0.6.0 logged it, and kept the mode in `control-state`
-        modes = [True, False]
-    elif (previous_mode := modes_by_sequence.get(day.sequence - 1)) is not None:
-        modes = [previous_mode]
-    else:
-        modes = _infer_measured_modes(day, hour)
-    return modes if day.is_heating_forecast is None else [*modes, day.is_heating_forecast]
-
-
-def _infer_unlogged_modes(
-    hours: Sequence[tuple[DayRecord, int]], temperature: float, modes_by_sequence: Mapping[int, bool | None]
-) -> list[bool]:
-    """Return the modes in which an override of `temperature` can have begun before its first logged hour."""
-    start_index, is_held = len(hours), _get_setpoints(*hours[-1]) == temperature
-    for day, hour in reversed(hours):
-        if not (math.isnan(day.is_policy[hour]) and temperature in _get_setpoints(day, hour)[is_held]):
-            break
-        if DISABLED_SETPOINT in np.abs(_get_setpoints(day, hour)):
-            return []  # the switch selected a mode since
-        start_index -= 1
-    if start_index == len(hours):
-        return []
-    if start_index == 0:  # a full log has overwritten its earlier days
-        return [True, False] if len(modes_by_sequence) == LOG_DAY_COUNT else []
-    (previous_day, previous_hour), (day, hour) = hours[start_index - 1 : start_index + 1]
-    modes = []
-    if day is not previous_day and is_clock_jump(previous_day, day.ordinal * HOUR_COUNT + hour):
-        modes += _infer_measured_modes(day, hour)  # release 0.6.0 uses the reading until it confirms a jump
-    if _is_switch_off(previous_day, previous_hour):
-        modes += _infer_modes(previous_day, previous_hour, modes_by_sequence)
-    return modes
-
-
-def _infer_override(
-    hours: Sequence[tuple[DayRecord, int]], temperature: float, rules: SetpointRules | None
-) -> Override | None:
-    """Return the override of the last of the logged `hours`. `temperature` is the one that is held now."""
-    last_setpoints, modes = _get_setpoints(*hours[-1]), []
-    modes_by_sequence = {day.sequence: day.is_heating for day, _ in hours}
-    for day, hour in reversed(hours):
-        if not (math.isnan(day.is_policy[hour]) and (_get_setpoints(day, hour) == last_setpoints).any()):
-            break
-        modes += _infer_modes(day, hour, modes_by_sequence)
-    if not modes or _is_switch_off(*hours[-1]):
-        return None
-    default_mode, possible_modes = modes[-1], rules.find_override_modes(*last_setpoints) if rules else []
-    unlogged_modes = _infer_unlogged_modes(hours, temperature, modes_by_sequence)
-    modes += [mode for mode in possible_modes if len(possible_modes) == 1 or mode in unlogged_modes]
-    is_heating = next((mode for mode in modes if last_setpoints[int(mode)] == temperature), default_mode)
-    return Override(float(last_setpoints[int(is_heating)]), is_heating, is_inferred=True)
+        return self._replace(override=self.override._replace(is_interrupted=True)) if self.override else self
 
 
 @dataclass
@@ -176,7 +96,9 @@ class ControlState:
     has_unverified_jump: bool = False
     """True from a jump of the outdoor reading until a forecast or enough readings decide `is_heating`."""
     provisional_mode: bool | None = None
-    """The value of `is_heating` at which the override was set, if that was during an unverified jump."""
+    """The value of `is_heating` at which the override was set, if that value was unverified."""
+    system_time: float = math.nan
+    """The system clock's Unix time at the last call. It only dates the state if nothing else can."""
 
     def to_document(self) -> Document:
         return vars(self) | {
@@ -201,21 +123,20 @@ class ControlState:
             None if (temperature := document["unconfirmed_temperature"]) is None else float(temperature),
             bool(document["has_unverified_jump"]),
             None if document["provisional_mode"] is None else bool(document["provisional_mode"]),
+            float(document.get("system_time", math.nan)),
         )
 
     @classmethod
-    def from_log(cls, records: Sequence[DayRecord], override: float, rules: SetpointRules | None) -> Self:
-        """Infer the state if its file is damaged or, up to release 0.6.0, absent.
-
-        `rules` is None if the last record does not distinguish an override's setpoints from a policy's.
-        """
-        hours = [(day, int(hour)) for day in records for hour in np.flatnonzero(np.isfinite(day.setpoints))]
-        if not hours:
-            return cls()
-        day, hour = hours[-1]
-        cooling, heating = (convert_number(value, *_SETPOINT_RANGE) for value in _get_setpoints(day, hour))
-        can_heat = bool(day.heating_setpoints[hour] != -DISABLED_SETPOINT)
-        last_call = CallResult(cooling, heating, can_heat, _infer_override(hours, override, rules))
+    def from_log(cls, records: Sequence[DayRecord]) -> Self:
+        """Replace a state whose file is damaged or, up to release 0.6.0, absent. An override may be held."""
+        override = Override(math.nan, is_heating=False, is_mode_unknown=True)
+        day = next((day for day in reversed(records) if np.isfinite(day.setpoints).any()), None)
+        if day is None:
+            return cls(last_call=CallResult(override=override))
+        hour = day.latest_time % HOUR_COUNT
+        setpoints = day.setpoints[hour], day.heating_setpoints[hour]
+        cooling, heating = (convert_number(value, *_SETPOINT_RANGE) for value in setpoints)
+        last_call = CallResult(cooling, heating, bool(setpoints[1] != -DISABLED_SETPOINT), override)
         state = cls(day.latest_time, hour, last_call=last_call, has_date=True)
         state.outdoor_temperatures[:] = day.measured_outdoor_temperatures
         if day.is_heating_forecast is not None:
@@ -227,7 +148,7 @@ class ControlState:
         return (self.hour + 1) % HOUR_COUNT if hour is None else hour
 
     def advance_clock(
-        self, time: int | None, is_confirmed: bool, hour: int, outdoor_temperature: float
+        self, time: int | None, is_confirmed: bool, hour: int, outdoor_temperature: float, system_time: float
     ) -> None:
         """Start a call. Without a confirmed `time`, `hour` measures the time since the last one."""
         elapsed_hour_count = -1 if time is None or self.time is None else time - self.time
@@ -237,6 +158,7 @@ class ControlState:
             elapsed_hour_count = (hour - self.hour) % HOUR_COUNT
             references = self.outdoor_temperatures[[self.hour, hour]]
             change = np.fmin(*np.abs(references - outdoor_temperature))
+            is_outdated |= system_time - self.system_time > 3600 * HOUR_COUNT
             is_outdated = is_outdated if math.isnan(change) else change > _MAX_OUTDOOR_CHANGE
             if change > _MAX_OUTDOOR_CHANGE:
                 self.has_unverified_jump = True
@@ -249,11 +171,13 @@ class ControlState:
             self.time = time
         elif self.time is not None:
             self.time += elapsed_hour_count
-        self.hour, self.has_date = hour, is_confirmed
+        self.hour, self.has_date, self.system_time = hour, is_confirmed, system_time
         self.mode_hour_count += elapsed_hour_count
         if is_outdated:
             self.is_heating, self.last_call = None, self.last_call.interrupt_override()
             self.forecast_hour_count, elapsed_hour_count = 0, HOUR_COUNT
+        if elapsed_hour_count > 1:  # other firmware, or a call that was not saved, may have intervened
+            self.last_call = self.last_call._replace(can_heat=False)
         if elapsed_hour_count:
             self.previous_hour = self.last_call
         self.forecast_hour_count = max(self.forecast_hour_count - elapsed_hour_count, 0)
@@ -271,9 +195,13 @@ class ControlState:
 
     def select_mode(self, nameplate: Nameplate, day: DayRecord | None, readings: Readings) -> bool:
         """Return whether the weather calls for heating. `day` has the current forecast, if there is one."""
-        measured = self.outdoor_temperatures[np.isfinite(self.outdoor_temperatures)]
         heating_ratio = readings.heating_ratio + readings.backup_ratio + readings.furnace_ratio
         was_heating = self.is_heating
+        has_unverified_weather = not self.has_date and math.isnan(readings.outdoor_temperature)
+        is_opposite_equipment_on = (heating_ratio - readings.load_ratio) * (1 if was_heating else -1) < 0
+        if has_unverified_weather and is_opposite_equipment_on and not self.previous_hour.override:
+            self.forecast_hour_count, self.outdoor_temperatures = 0, create_missing_hours()
+        measured = self.outdoor_temperatures[np.isfinite(self.outdoor_temperatures)]
         if day and day.is_heating_forecast is not None:
             self._record_forecast(day, day.is_heating_forecast)
         elif day and np.isfinite(day.outdoor_temperatures).all():
@@ -312,11 +240,13 @@ class ControlState:
 
     def hold_override(
         self, temperature: float, is_heating: bool, switch: Switch, indoor: float, preferred: float
-    ) -> bool:
-        """Return whether the override sets the heating setpoint. `is_heating` is the current mode."""
+    ) -> bool | None:
+        """Return whether the override heats, or None if that is unknown. `is_heating` is the current mode."""
         is_from_switch, held = switch in ("heat", "cool"), self.last_call.override
         if held and held.is_from_switch:  # a position that the switch only passed through has no effect
             held = self.previous_hour.override
+        if held and math.isnan(held.temperature):
+            held = held._replace(temperature=temperature, is_heating=is_heating)
         if not is_from_switch and self.provisional_mode not in (None, is_heating):
             held = None
         if not held or temperature != held.temperature:
@@ -325,14 +255,17 @@ class ControlState:
                 not held
                 or is_from_switch
                 or held.is_interrupted
+                or held.is_mode_unknown
                 or self._selects_current_mode(held.temperature, temperature, indoor, preferred)
             ):
                 held = Override(temperature, is_heating, is_from_switch)
         if not (self.has_unverified_jump or is_from_switch):
             self.provisional_mode = None
-        held = Override(temperature, held.is_heating, held.is_from_switch)
+        held = held._replace(temperature=temperature, is_interrupted=False)
         self.last_call = self.last_call._replace(override=held)
-        return is_heating if is_from_switch else held.is_heating
+        if is_from_switch:
+            return is_heating
+        return None if held.is_mode_unknown else held.is_heating
 
     def end_override(self, is_certain: bool) -> None:
         """Unless `is_certain`, the panel's reading is missing, so the next call may continue it."""

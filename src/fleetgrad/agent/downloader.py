@@ -45,9 +45,8 @@ class Downloader:
         """Return the target of the predicted download whose parts are in flight, if any."""
         return self._predicted_version if now < self._prediction_timeout_time else None
 
-    def uses_parity(self, part_count: int, now: float) -> bool:
-        has_parity = part_count <= MAX_PART_COUNT_WITH_PARITY and not self._channel.has_old_replica(now)
-        return has_parity and self._channel.link.is_slow
+    def uses_parity(self, part_count: int) -> bool:
+        return part_count <= MAX_PART_COUNT_WITH_PARITY and self._channel.link.is_slow
 
     def request_predicted_download(self, rotations: range, now: float) -> None:
         """After an absence, ask for enough parity parts of the update to one of the last of `rotations`."""
@@ -67,7 +66,7 @@ class Downloader:
         rotations = rotations[:-1]  # the target then exists although some rounds have paused
         part_count = math.ceil(len(rotations) * sync.block_bytes / PART_SIZE)
         request_count = part_count + _count_spare_parts(part_count)
-        if 0 < part_count < max_request_count and self.uses_parity(part_count, now):
+        if 0 < part_count < max_request_count and self.uses_parity(part_count):
             self._request_parity_parts(verified, rotations[-1], min(request_count, max_request_count), now)
             self._predicted_version = rotations[-1]
             self._prediction_timeout_time = now + self._channel.link.timeout_seconds
@@ -76,7 +75,7 @@ class Downloader:
         """Send the request that is due. Return True if all missing parts are now in flight."""
         link, max_part_count = self._channel.link, self._sender.choose_part_count(now)
         has_spare_budget = max_part_count > _PARTS_PER_REQUEST_WITH_PARITY
-        if uses_parity := has_spare_budget and self.uses_parity(len(download.parts), now):
+        if uses_parity := has_spare_budget and self.uses_parity(len(download.parts)):
             max_part_count = 1 if self._channel.needs_padding(now) else _PARTS_PER_REQUEST_WITH_PARITY
         parts = download.find_missing_range(now, max_part_count)
         fetch = Fetch(download.base.version, download.target_version, parts.start, len(parts))

@@ -31,7 +31,7 @@ class Fetcher:
         self._downloader = Downloader(sync, planner, channel, sender)
         self._refetch_time = -math.inf
         """When to ask for the latest policy outside the plan: at the start, after a failure, and hourly."""
-        self._last_fetch_time = self._last_refetch_time = -math.inf
+        self._last_fetch_time = self._last_refetch_time = self._last_request_time = -math.inf
         self._last_base_version = 0
         self._hedge_time = math.inf
         self._hedged_fetch: tuple[Fetch, Policy | None] | None = None
@@ -57,11 +57,11 @@ class Fetcher:
         if self._hedged_fetch and self._hedge_time <= now:
             self._sender.hedge_fetch(*self._hedged_fetch, now)
             self._hedged_fetch, self._hedge_time = None, math.inf
-        is_planned = self._planned_time <= now
+        is_planned, has_slot = self._planned_time <= now, not self._planner.is_fetch_for_placeholder
         while is_planned and self._planner.next_fetch.due_time <= now:  # one fetch serves all due slots
             self._planner.complete_fetch(now)
         if is_planned or self._refetch_time <= now:
-            self._fetch_latest(is_planned, now)
+            self._fetch_latest(is_planned, now, has_slot)
         if self._sync.download and self._downloader.next_send_time <= now:
             self._continue_download(self._sync.download, now)
 
@@ -83,6 +83,11 @@ class Fetcher:
     def schedule_refetch(self, now: float) -> None:
         self._refetch_time = now
 
+    def request_refetch(self, now: float) -> None:
+        """Like `schedule_refetch`, but once for all polls that a slow link has in flight together."""
+        if now >= self._last_request_time + self._link.timeout_seconds:
+            self._refetch_time = self._last_request_time = now
+
     def handle_refusal(self, sent: SentRequest, now: float) -> None:
         fetch, download = sent.request.fetch, self._sync.download
         assert fetch is not None
@@ -92,7 +97,7 @@ class Fetcher:
             self._refetch_time = self._last_refetch_time = now
 
     def _add_part(self, sent: SentRequest, reply: Reply, base: Policy, now: float) -> None:
-        sync, previous_download = self._sync, self._sync.download
+        sync, previous_download, previous_policy = self._sync, self._sync.download, self._sync.verified
         assert reply.part is not None and sent.request.fetch is not None
         is_fully_requested = reply.part.target_version == self._downloader.get_predicted_version(now)
         is_predicted = is_fully_requested or sent.base is None
@@ -102,15 +107,17 @@ class Fetcher:
             part_indexes = list_sent_parts(sent.request, reply)
             if is_fully_requested:
                 part_indexes = range(len(sync.download.parts))
-            elif sync.download.is_long and self._is_urgent(sync.download, now):
+            elif sync.download.is_long and self._is_urgent(sync.download):
                 self.schedule_refetch(now)
             sync.download.expect_parts(part_indexes, retry_time)
         elif previous_download is not None and sync.download is None:
             is_rolled_back = sync.verified.version < sync.min_valid_version
             if previous_download.is_long or is_rolled_back:
                 self.schedule_refetch(now)
+        if sync.download is None and sync.verified is sync.initial and previous_policy is not sync.initial:
+            self.schedule_refetch(now)  # the base has failed the digest check
 
-    def _fetch_latest(self, is_planned: bool, now: float) -> None:
+    def _fetch_latest(self, is_planned: bool, now: float, has_slot: bool = True) -> None:
         link, verified = self._link, self._sync.verified
         if predicts_versions := self._should_predict_versions(now):
             rotations = self._chain.predict_rotations(verified.version, now - 2 * link.deviation_seconds)
@@ -124,7 +131,7 @@ class Fetcher:
         follows_download = fetch.base_version > max(verified.version, self._last_base_version)
         self._last_base_version = fetch.base_version
         has_copy = self._is_round_trip_costly and (
-            follows_download or (is_planned and self._sender.may_copy_fetch(now))
+            follows_download or (is_planned and has_slot and self._sender.may_copy_fetch(now))
         )
         if predicts_versions:
             fetch.base_version = self._fetch_rotations(fetch.base_version, has_copy, now)
@@ -147,7 +154,7 @@ class Fetcher:
             base_version = max(base_version, predicted_version)
         elif download is not None and len(download.parts) > part_count:
             is_in_flight = is_planned and not download.find_missing_range(now, 1)
-            if part_count < _PARTS_PER_ROUND_TRIP or not (is_in_flight or self._is_urgent(download, now)):
+            if part_count < _PARTS_PER_ROUND_TRIP or not (is_in_flight or self._is_urgent(download)):
                 return None  # the reply could not complete a policy, and would only displace the download
             base_version = download.target_version  # on a slow link, that will be too old for a gradient
         if base_version > verified_version:
@@ -186,9 +193,9 @@ class Fetcher:
             link.timeout_seconds, max(_MAX_PROBE_INTERVAL_SECONDS, (link.round_trip_seconds or 0.0) / 2)
         )
 
-    def _is_urgent(self, download: Download, now: float) -> bool:
+    def _is_urgent(self, download: Download) -> bool:
         """Return True if `download` should take one round trip, along with the update from it to the head."""
-        return self._is_round_trip_costly and self._downloader.uses_parity(len(download.parts), now)
+        return self._is_round_trip_costly and self._downloader.uses_parity(len(download.parts))
 
     def _should_predict_versions(self, now: float) -> bool:
         if not self._link.is_slow or self._link.has_outage or self._sync.block_bytes > PART_SIZE:

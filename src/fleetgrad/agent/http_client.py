@@ -93,6 +93,12 @@ class _ResponseBuffer(io.BytesIO):
     def parse_body(self) -> bytes:
         with http.client.HTTPResponse(cast(socket.socket, self)) as response:
             response.begin()
+            while response.status < http.HTTPStatus.OK:  # `begin` skips only the interim status 100
+                response.headers = None  # type: ignore[assignment]
+                response.begin()
             if response.status != http.HTTPStatus.OK:
                 raise http.client.HTTPException(f"status={response.status}")
-            return response.read(_MAX_RESPONSE_SIZE)
+            body = response.read(_MAX_RESPONSE_SIZE)
+            if response.length:
+                raise http.client.IncompleteRead(body, response.length)
+            return body

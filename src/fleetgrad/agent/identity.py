@@ -1,6 +1,7 @@
 """The provisioning file: what a controller must know before its first request."""
 
 import json
+import os
 import struct
 from dataclasses import asdict, dataclass, field
 from pathlib import Path
@@ -9,7 +10,8 @@ from typing import get_args
 from fleetgrad.agent.store import Document, write_private_file
 from fleetgrad.errors import InputError
 from fleetgrad.policy.spec import ActionKind, PolicySpec
-from fleetgrad.protocol.envelope import KEY_SIZE
+from fleetgrad.protocol.certificates import FLEET_ID_SIZE, Root
+from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 
 IDENTITY_FORMAT_VERSION = 1
 
@@ -28,14 +30,28 @@ class Identity:
     server_public_key: bytes
     replicas: tuple[ReplicaAddress, ...]
     spec: PolicySpec
+    root: Root | None = None
+    """Without it, the device cannot follow a replacement of the server key."""
+    key_generation: int = 0
+    """Of `server_public_key`."""
+
+
+def encode_server_fields(server_public_key: bytes, root: Root | None, key_generation: int) -> Document:
+    document: Document = {"server_public_key": server_public_key.hex()}
+    if root:
+        document |= {"root_public_key": root.public_key.hex(), "fleet_id": root.fleet_id.hex()}
+        document["key_generation"] = key_generation
+    return document
 
 
 def convert_to_document(identity: Identity) -> Document:
     return {
         "format_version": IDENTITY_FORMAT_VERSION,
-        **asdict(identity),
+        "name": identity.name,
         "private_key": identity.private_key.hex(),
-        "server_public_key": identity.server_public_key.hex(),
+        **encode_server_fields(identity.server_public_key, identity.root, identity.key_generation),
+        "replicas": tuple(map(asdict, identity.replicas)),
+        "spec": asdict(identity.spec),
     }
 
 
@@ -43,17 +59,54 @@ def write_identity(path: Path, identity: Identity) -> None:
     write_private_file(path, json.dumps(convert_to_document(identity), indent=2).encode())
 
 
-def read_identity(path: Path) -> Identity:
+def ensure_private_key(path: Path) -> bytes:
+    """Return the device's own key, which the first call generates. Enrol `derive_public_key` of it."""
+    try:
+        if not path.exists():
+            write_private_file(path, f"{os.urandom(KEY_SIZE).hex()}\n".encode())
+        private_key = bytes.fromhex(path.read_text("utf-8-sig"))
+    except (OSError, ValueError) as error:
+        raise InputError(f"{path}: {error}") from error
+    if len(private_key) != KEY_SIZE:
+        raise InputError(f"{path} has a key of {len(private_key)} bytes, expected {KEY_SIZE}")
+    return private_key
+
+
+def _choose_private_key(document: Document, private_key: bytes | None) -> bytes:
+    if private_key is None:
+        if "private_key" not in document:
+            raise ValueError("field 'private_key' is missing; pass the device's own key to read_identity")
+        private_key = bytes.fromhex(document["private_key"])
+    enrolled_key = document.get("public_key")
+    if (
+        enrolled_key
+        and len(private_key) == KEY_SIZE
+        and derive_public_key(private_key) != bytes.fromhex(enrolled_key)
+    ):
+        raise ValueError(f"private_key is not that of the enrolled public_key={enrolled_key}")
+    return private_key
+
+
+def _read_root(document: Document) -> Root | None:
+    if document.get("root_public_key") is None:
+        return None
+    return Root(bytes.fromhex(document["root_public_key"]), bytes.fromhex(document["fleet_id"]))
+
+
+def read_identity(path: Path, private_key: bytes | None = None) -> Identity:
+    """A device that has generated its own key passes it as `private_key`, since its file has none."""
     try:
         document = json.loads(path.read_bytes())
         if document["format_version"] != IDENTITY_FORMAT_VERSION:
             raise ValueError(f"format_version={document['format_version']} is not {IDENTITY_FORMAT_VERSION}")
         identity = Identity(
             name=document["name"],
-            private_key=bytes.fromhex(document["private_key"]),
+            private_key=_choose_private_key(document, private_key),
             server_public_key=bytes.fromhex(document["server_public_key"]),
             replicas=tuple(ReplicaAddress(**replica) for replica in document["replicas"]),
             spec=PolicySpec(**{**document["spec"], "hidden_sizes": tuple(document["spec"]["hidden_sizes"])}),
+            root=_read_root(document),
+            key_generation=document.get("key_generation", 0),
         )
         _validate_identity(identity)
     except KeyError as error:
@@ -69,6 +122,10 @@ def _validate_identity(identity: Identity) -> None:
         raise ValueError(f"name={identity.name!r} is not a nonempty string")
     if {len(identity.private_key), len(identity.server_public_key)} != {KEY_SIZE}:
         raise ValueError(f"private_key and server_public_key must each have {KEY_SIZE} bytes")
+    if identity.root and tuple(map(len, identity.root)) != (KEY_SIZE, FLEET_ID_SIZE):
+        raise ValueError(f"root_public_key must have {KEY_SIZE} bytes, and fleet_id {FLEET_ID_SIZE}")
+    if not (type(identity.key_generation) is int and 0 <= identity.key_generation < 2**64):
+        raise ValueError(f"key_generation={identity.key_generation!r} is not an unsigned 64-bit integer")
     if not identity.replicas:
         raise ValueError("replicas is empty")
     for replica in identity.replicas:

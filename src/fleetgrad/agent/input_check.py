@@ -1,6 +1,6 @@
 """Finds the faults of a device without a model, from its observations, actions and rewards.
 
-Its gradients are too noisy to show most of them to the coordinator. See journal/suspects.md.
+Its gradients are too noisy to show most of them to the coordinator. See journal/decisions/suspects.md.
 """
 
 import math

@@ -10,7 +10,10 @@ _TIMEOUT_MARGIN_SECONDS = 1.5
 _FIRST_RETRY_SPREAD_SECONDS = 8.0
 _MAX_BACKOFF_SECONDS = 240.0
 HEDGE_DELAY_SECONDS = 0.5
-"""On a fast link, an unanswered fetch then goes to a second replica (journal/silent-failover.md)."""
+"""On a fast link, an unanswered fetch then goes to a second replica.
+
+See journal/decisions/silent-failover.md.
+"""
 _MAX_QUEUEING_SECONDS = 15.0
 """What a reconnection storm can add to a sample."""
 _SLOW_ROUND_TRIP_SECONDS = 300.0
@@ -22,7 +25,8 @@ _PROVISIONAL_SAMPLE_COUNT = 3
 
 class Link:
     def __init__(self, replica_count: int, rng: random.Random) -> None:
-        self.replica_index = rng.randrange(replica_count)
+        self._rng = rng
+        self.set_replica_count(replica_count)
         self.round_trip_seconds: float | None = None
         self.deviation_seconds = 0.0
         self.resume_time = float("-inf")
@@ -31,12 +35,14 @@ class Link:
         """The part of `resume_time` that a gateway demanded. The rest is the agent's own backoff."""
         self.first_failure_time = math.inf
         """When the current series of failures began."""
-        self._replica_count = replica_count
-        self._stride = rng.choice([n for n in range(1, replica_count + 1) if math.gcd(n, replica_count) == 1])
-        """A step that visits every replica before it repeats one."""
-        self._rng = rng
         self._failure_count = self._timeout_count = self._sample_count = 0
         self._recent_samples: tuple[float, ...] = ()
+
+    def set_replica_count(self, count: int) -> None:
+        """The random choice spreads a fleet over added replicas."""
+        self.replica_count, self.replica_index = count, self._rng.randrange(count)
+        self._stride = self._rng.choice([n for n in range(1, count + 1) if math.gcd(n, count) == 1])
+        """A step that visits every replica before it repeats one."""
 
     @property
     def has_outage(self) -> bool:
@@ -55,7 +61,7 @@ class Link:
 
     @property
     def has_other_replica(self) -> bool:
-        return self._replica_count > 1
+        return self.replica_count > 1
 
     @property
     def may_be_fast(self) -> bool:
@@ -110,6 +116,7 @@ class Link:
     def _back_off_until(self, time: float) -> None:
         self.resume_time = max(self.resume_time, time)
 
-    def get_next_replica_index(self) -> int:
-        """Return the replica to use if the current one fails."""
-        return (self.replica_index + self._stride) % self._replica_count
+    def get_next_replica_index(self, failed_index: int | None = None) -> int:
+        """Return the replica to use if the one at `failed_index`, by default the current one, fails."""
+        index = self.replica_index if failed_index is None else failed_index
+        return (index + self._stride) % self.replica_count

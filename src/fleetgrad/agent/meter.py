@@ -29,6 +29,8 @@ class ByteMeter:
         """(time of the last possible reply, bytes) of earlier processes. `_buckets` has them too."""
         self.aged_meter: ByteMeter | None = None
         """The same counts, aged by downtime that only the wall clock has shown so far."""
+        self.follows_unanswered_process = False
+        """True until a reply arrives, if the previous process got none."""
 
     def reserve_until(self, byte_count: int, time: float) -> None:
         self.reserved_bytes += byte_count
@@ -86,7 +88,8 @@ class ByteMeter:
         self.process_bytes = 0
         self._restored_reservations = [(now - age, count) for age, count in document.get("restored_ages", [])]
         self._restored_reservations.append((last_reply_time, document["reserved_bytes"]))
-        if downtime_seconds >= _MIN_DOWNTIME_SECONDS or "aged_meter" in document:
+        self.follows_unanswered_process = "aged_meter" in document
+        if downtime_seconds >= _MIN_DOWNTIME_SECONDS or self.follows_unanswered_process:
             self.aged_meter = ByteMeter()
             aged_document = document.get("aged_meter", document)
             self.aged_meter.restore(aged_document, now - downtime_seconds, last_reply_time - downtime_seconds)
@@ -94,6 +97,7 @@ class ByteMeter:
     def resolve_downtime(self, is_confirmed: bool) -> None:
         """Adopt the counts of `aged_meter` if `is_confirmed`, and discard it."""
         aged_meter, self.aged_meter = self.aged_meter, None
+        self.follows_unanswered_process = False
         if aged_meter and is_confirmed:
             self._buckets = aged_meter._buckets
             self._restored_reservations = aged_meter._restored_reservations

@@ -1,36 +1,39 @@
 """What an agent keeps across restarts, in documents that spare its flash memory.
 
-session            counter, cookie, byte meter, lease time, last head and outbox: before every transmission
+session            counter, cookie, byte meter, lease ID, last head and outbox: before every transmission,
+                   except for the few polls that it counts in advance
 policy             the policies and a partial download, as differences from a checkpoint: at every version
 checkpoint-0, -1   a whole policy: when those differences have grown, alternately so that a crash keeps one
-lease              exists while the session's lease time is valid, so that a stop needs no free space
+stable             the promoted version, and its policy: when either changes
+certificate        the newest server key, see key_follower.py. Every other document names the key as its owner
+lease              marks a revoked device. The lease itself is never on disk: see saved_lease.py
 
 A failed write is logged and repeated later. It never keeps the agent from receiving a stop.
 """
 
+import contextlib
 import math
 from base64 import b64decode, b64encode
 from collections.abc import Callable
 from dataclasses import astuple, replace
 
+from fleetgrad.agent.addresses import shorten_unconfirmed_list
 from fleetgrad.agent.channel import Channel
 from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.lease import Lease
 from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.outbox import Outbox
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
-from fleetgrad.agent.store import Document, FileStore, StateStore
+from fleetgrad.agent.saved_lease import SavedLease
+from fleetgrad.agent.stable_sync import StableSync
+from fleetgrad.agent.store import Document, StateStore
+from fleetgrad.agent.unsaved_allowance import UnsavedAllowance
 from fleetgrad.agent.update_chain import UpdateChain
 from fleetgrad.policy.update_codec import decode_update, encode_update
 from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, DeviceSettings, Schedule
 
 _MAX_BLOCKS_SINCE_CHECKPOINT = 12
-_DELETION_RETRY_SECONDS = 5.0
-MAX_UNSAVED_SECONDS = 3600.0
-"""An agent saves its session at least this often."""
-_MIN_SAVE_INTERVAL_SECONDS, _SAVE_INTERVAL_UPTIME_SHARE = 30.0, 1 / 128
-"""While a restored lease is not renewed, more frequent saves limit what a further restart costs."""
-_MAX_SAVE_DELAY_SECONDS = 5.0
+_WRITE_RETRY_SECONDS = 5.0
 
 logger = get_logger(__name__)
 
@@ -45,63 +48,125 @@ class Persistence:
     def __init__(
         self,
         store: StateStore,
+        boot_store: StateStore | None,
         identity: Identity,
         channel: Channel,
         outbox: Outbox,
         sync: PolicySync,
+        stable: StableSync,
         chain: UpdateChain,
         lease: Lease,
+        allowance: UnsavedAllowance,
         get_unix_time: Callable[[], float],
     ) -> None:
         self._store = store
+        self._boot_store = boot_store
+        self._saved_lease = None if boot_store is None else SavedLease(boot_store)
         self._channel = channel
         self._outbox = outbox
         self._sync = sync
+        self._stable = stable
+        self._saved_stable_progress = self._get_stable_progress()
         self._chain = chain
         self._lease = lease
+        self._allowance = allowance
         self._get_unix_time = get_unix_time
         self._owner = [identity.name, identity.server_public_key.hex(), identity.spec.fingerprint.hex()]
         """Submissions and versions mean nothing after provisioning for another name, cluster or policy."""
+        self._has_root = identity.root is not None
         self._checkpoint, self._checkpoint_index = sync.initial, 0
         self._saved_progress: tuple[object, ...] = ()
         self._failed_names: set[str] = set()
-        self._is_policy_saved = True
-        self._saved_lease_state: tuple[bool, bool] | None = (False, False)
-        """(is_valid, is_revoked), or None after a failed write."""
-        self._restored_expiry_time = -math.inf
+        self._is_revocation_saved = False
+        self._session_lease_id: str | None = None
         self._last_reply: Document | None = None
         """Its `round_index`, and the `unix_time` of its arrival."""
         self._last_reply_time = -math.inf
         """On the clock of `aged_meter`, which includes the unconfirmed downtime."""
-        self._is_lease_pending = False
-        self._start_time = self._restored_unix_time = math.inf
-        self.has_only_failed_saves = self._has_saved_session = False
-        """The first is True if this process has tried to save its session, and never succeeded."""
-        self.next_save_time = math.inf
-        """When to call `save_session` again, because the saved `max_unsaved_seconds` end."""
         self.retry_time = math.inf
-        """When to call `save_lease` again, because the store refused to delete the lease."""
+        """When to call `save_lease` again, because a store refused to record a stop."""
+
+    @property
+    def may_restart_undo_stop(self) -> bool:
+        return self._saved_lease is not None and self._saved_lease.is_deletion_pending
 
     def restore_state(self, now: float) -> None:
         if session := self._store.read("session"):
-            unix_time = session["lease"]["unix_time"] if "lease" in session else math.inf
+            unix_time = session.get("lease", session).get("unix_time", math.inf)  # nested up to 0.7.0
             elapsed_seconds = max(self._get_unix_time() - unix_time, 0)
             last_reply = session.get("last_reply") if session["owner"] == self._owner else None
             downtime_seconds = self._restore_last_reply(last_reply, elapsed_seconds, now)
             self._channel.restore(session["channel"], now, downtime_seconds)
             if session["owner"] == self._owner:
                 self._outbox.restore(session["outbox"])
+                self._channel.set_address_list(bytes.fromhex(session.get("address_list", "")))
                 if "head" in session:
                     self._chain.restore(session["head"], now - elapsed_seconds)
+            elif self._has_earlier_key(session):
+                address_list = bytes.fromhex(session.get("address_list", ""))
+                self._channel.set_address_list(shorten_unconfirmed_list(address_list))
         document = self._store.read("policy")
         if document and document["owner"] == self._owner:
             self._restore_policies(document)
-        marker = self._store.read("lease")
-        if marker and marker["owner"] == self._owner:
-            self._lease.is_revoked = is_revoked = marker["is_revoked"]
-            self._saved_lease_state = (not is_revoked, is_revoked)
-            if not is_revoked and session and session["owner"] == self._owner and "lease" in session:
-                self._restore_lease_time(session["lease"], now)
+        elif (
+            document and self._has_earlier_key(document) and (base := self._restore_verified_policy(document))
+        ):
+            self._sync.keep_base(base)
+        self._restore_stable_policy()
+        self._restore_revocation()
+        if self._saved_lease and session and session["owner"] == self._owner and not self._lease.is_revoked:
+            self._lease.expiry_time = self._saved_lease.resume_lease(
+                session.get("lease_id"), self._sync.min_valid_version, self._stable.stable_version
+            )
+
+    def _has_earlier_key(self, document: Document) -> bool:
+        """Return whether this device saved `document` under another server key. Its owner must differ."""
+        return self._has_root and bool(document["owner"][::2] == self._owner[::2])
+
+    def _get_stable_progress(self) -> tuple[object, ...]:
+        """A confirmation needs a write only after a rollback."""
+        stable, min_valid_version = self._stable, self._sync.min_valid_version
+        valid_version = (
+            min_valid_version
+            if stable.stable_version and stable.confirmed_version >= min_valid_version
+            else 0
+        )
+        return stable.stable_version, stable.held_version, valid_version
+
+    def _restore_stable_policy(self) -> None:
+        stable, document = self._stable, self._store.read("stable")
+        if document and document["owner"] == self._owner:
+            stable.held = document["held"] and self._decode_policy(document["held"], self._sync.initial)
+            stable.stable_version, stable.confirmed_version = (
+                document["version"],
+                document["confirmed_version"],
+            )
+            self._saved_stable_progress = self._get_stable_progress()
+
+    def _save_stable_policy(self) -> None:
+        stable, progress = self._stable, self._get_stable_progress()
+        if progress == self._saved_stable_progress:
+            return
+        document = {
+            "owner": self._owner,
+            "version": stable.stable_version,
+            "confirmed_version": stable.confirmed_version,
+            "held": stable.held and _encode_policy(stable.held, self._sync.initial),
+        }
+        if self._write_document("stable", document):
+            self._saved_stable_progress = progress
+
+    def _restore_revocation(self) -> None:
+        revocation, marker = self._create_revocation_marker(), self._store.read("lease")
+        self._is_revocation_saved = marker == revocation
+        self._lease.is_revoked = self._is_revocation_saved or (
+            self._boot_store is not None and self._boot_store.read("revocation") == revocation
+        )
+        if marker and not marker["is_revoked"]:  # a lease of release 0.6.0 or 0.7.0
+            self._write_document("lease", {})
+
+    def _create_revocation_marker(self) -> Document:
+        return {"owner": self._owner, "is_revoked": True}
 
     def _restore_last_reply(self, document: Document | None, elapsed_seconds: float, now: float) -> float:
         """Return the downtime: `elapsed_seconds`, less any part that only corrects an earlier clock."""
@@ -110,21 +175,6 @@ class Persistence:
                 elapsed_seconds = min(elapsed_seconds, max(reply_age - document["age"], 0))
             self._last_reply, self._last_reply_time = document, now - elapsed_seconds - document["age"]
         return elapsed_seconds
-
-    def _restore_lease_time(self, document: Document, now: float) -> None:
-        """A restart costs at least the time that was not saved, so no wall clock adds running time."""
-        elapsed_seconds = self._get_unix_time() - document["unix_time"]
-        change_time = self._read_marker_change_time()
-        if document.get("marker_change_time", change_time) != change_time:  # release 0.6.0 did not write it
-            logger.warning("the saved lease may be an old copy, so the device acts only after its next fetch")
-        elif elapsed_seconds >= 0:
-            used_seconds = max(elapsed_seconds, document.get("max_unsaved_seconds", MAX_UNSAVED_SECONDS))
-            self._restored_expiry_time = now + document["remaining_seconds"] - used_seconds
-            self._start_time, self._restored_unix_time = now, document["unix_time"]
-            self._is_lease_pending = True
-
-    def _read_marker_change_time(self) -> int | None:
-        return self._store.read_change_time("lease") if isinstance(self._store, FileStore) else None
 
     def record_schedule(self, schedule: Schedule, round_trip_seconds: float, now: float) -> None:
         """Age the byte meter by the downtime, unless it and the uptime exceed the time of the rounds."""
@@ -141,28 +191,32 @@ class Persistence:
         meter.resolve_downtime(is_confirmed)
         self.save_session(now)
 
-    def mark_policy_outdated(self) -> None:
-        """Make `save_lease` delete the saved lease until `save_policies` has succeeded."""
-        self._is_policy_saved, self._saved_progress = False, ()
+    def delete_lease(self) -> None:
+        if self._saved_lease is not None:
+            self._saved_lease.delete_lease()
 
     def save_lease(self, now: float) -> None:
-        """Save the start or the end of the lease. An outdated policy, which may be rolled back, gets none."""
-        lease = self._lease
-        state = is_valid, is_revoked = now < lease.expiry_time and self._is_policy_saved, lease.is_revoked
-        if state == self._saved_lease_state:
-            return
-        marker = {"owner": self._owner, "is_revoked": is_revoked} if is_valid or is_revoked else {}
-        is_saved = self._write_document("lease", marker)
-        if is_revoked and not is_saved:  # a revoked device can spare its policy's disk space
-            is_saved = self._write_document("policy", {}) and self._write_document("lease", marker)
-        self._saved_lease_state = state if is_saved else None
-        self.retry_time = math.inf
-        if self._saved_lease_state is None:
-            try:
-                self._store.write("lease", {})
-            except OSError:
-                self.retry_time = now + _DELETION_RETRY_SECONDS
-        self.save_session(now)
+        """Save a renewal or a revocation."""
+        if self._saved_lease is not None:
+            self._saved_lease.save_lease(
+                self._lease.expiry_time, self._sync.min_valid_version, self._stable.stable_version
+            )
+            if now < self._lease.expiry_time and self._session_lease_id != self._saved_lease.lease_id:
+                self.save_session(now)
+        if self._lease.is_revoked and not self._is_revocation_saved:
+            self._is_revocation_saved = self._write_revocation()
+        needs_retry = self.may_restart_undo_stop or self._lease.is_revoked != self._is_revocation_saved
+        self.retry_time = now + _WRITE_RETRY_SECONDS if needs_retry else math.inf
+
+    def _write_revocation(self) -> bool:
+        marker = self._create_revocation_marker()
+        if self._write_document("lease", marker):
+            return True
+        if self._boot_store is not None:
+            with contextlib.suppress(OSError):  # the failure above is logged, and both writes are repeated
+                self._boot_store.write("revocation", marker)
+        # A revoked device does not need its policy's disk space.
+        return self._write_document("policy", {}) and self._write_document("lease", marker)
 
     def _write_document(self, name: str, document: Document) -> bool:
         try:
@@ -176,35 +230,23 @@ class Persistence:
         return True
 
     def save_session(self, now: float) -> None:
-        """The first save activates a restored lease: a store that fails may also have missed a stop."""
-        expiry_time, unix_time = self._lease.expiry_time, self._get_unix_time()
-        if self._is_lease_pending:
-            expiry_time, self._is_lease_pending = max(expiry_time, self._restored_expiry_time), False
-        if not (now < expiry_time == self._restored_expiry_time and unix_time > self._restored_unix_time):
-            self.next_save_time = math.inf
-        elif not now < self.next_save_time < math.inf:
-            interval_seconds = _SAVE_INTERVAL_UPTIME_SHARE * (now - self._start_time)
-            self.next_save_time = now + max(interval_seconds, _MIN_SAVE_INTERVAL_SECONDS)
-        unsaved_seconds = self.next_save_time - now + _MAX_SAVE_DELAY_SECONDS
+        self._session_lease_id = self._saved_lease.lease_id if self._saved_lease else None
         document = {
             "owner": self._owner,
             "channel": self._channel.to_document(now),
             "outbox": self._outbox.to_document(),
             "head": self._chain.to_document(now),
             "last_reply": self._last_reply and self._last_reply | {"age": now - self._last_reply_time},
-            "lease": {
-                "remaining_seconds": max(expiry_time - now, 0),
-                "unix_time": unix_time,
-                "max_unsaved_seconds": min(unsaved_seconds, MAX_UNSAVED_SECONDS),
-                "marker_change_time": self._read_marker_change_time(),
-            },
+            "unix_time": self._get_unix_time(),
+            "lease_id": self._session_lease_id,
         }
-        if self._write_document("session", document):
-            self._lease.expiry_time, self._has_saved_session = expiry_time, True
-        self.has_only_failed_saves = not self._has_saved_session
+        if address_list := self._channel.addresses.address_list:
+            document["address_list"] = address_list.hex()
+        self._allowance.record_save(self._write_document("session", document), now)
 
-    def save_policies(self, now: float) -> None:
+    def save_policies(self) -> None:
         """Save a changed version, and a download after every `MAX_PARTS_PER_REQUEST` parts."""
+        self._save_stable_policy()
         sync, download = self._sync, self._sync.download
         progress = (
             sync.highest_version_seen,
@@ -217,9 +259,7 @@ class Persistence:
         )
         if progress == self._saved_progress:
             return
-        self._is_policy_saved = self._write_policies()
-        self._saved_progress = progress if self._is_policy_saved else ()
-        self.save_lease(now)
+        self._saved_progress = progress if self._write_policies() else ()
 
     def _write_policies(self) -> bool:
         sync, download = self._sync, self._sync.download
@@ -248,19 +288,24 @@ class Persistence:
         self._checkpoint, self._checkpoint_index = checkpoint, index
         return True
 
+    def _restore_verified_policy(self, document: Document) -> Policy | None:
+        checkpoint, index = self._sync.initial, document["checkpoint_index"]
+        if checkpoint.coefficients.digest.hex() != document["checkpoint_digest"]:
+            if stored := self._store.read(f"checkpoint-{index}"):
+                checkpoint = self._decode_policy(stored, self._sync.initial)
+            if checkpoint.coefficients.digest.hex() != document["checkpoint_digest"]:
+                return None
+        self._checkpoint, self._checkpoint_index = checkpoint, index
+        return self._decode_policy(document["verified"], checkpoint)
+
     def _restore_policies(self, document: Document) -> None:
-        sync, index = self._sync, document["checkpoint_index"]
+        sync = self._sync
         sync.highest_version_seen = document["highest_version_seen"]
         sync.min_valid_version = document.get("min_valid_version", 0)  # release 0.1.0 did not write it
         sync.settings, sync.block_bytes = _decode_settings(document), document.get("block_bytes", 0.0)
-        checkpoint = sync.initial
-        if checkpoint.coefficients.digest.hex() != document["checkpoint_digest"]:
-            if stored := self._store.read(f"checkpoint-{index}"):
-                checkpoint = self._decode_policy(stored, sync.initial)
-            if checkpoint.coefficients.digest.hex() != document["checkpoint_digest"]:
-                return
-        self._checkpoint, self._checkpoint_index = checkpoint, index
-        sync.verified = self._decode_policy(document["verified"], checkpoint)
+        if (verified := self._restore_verified_policy(document)) is None:
+            return
+        sync.verified = verified
         if document["installed"]:
             installed = self._decode_policy(document["installed"], sync.verified)
             sync.installed = replace(

@@ -16,6 +16,7 @@ from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS, Schedule
 _SUBMIT_MARGIN = 0.2
 _FETCH_MARGIN = 0.15
 _MAX_JITTER = 0.3
+_MAX_SAMPLED_SLOT_COUNT = 8
 _MAX_WAITING_WINDOWS = 2.5
 """A gateway holds at most four submissions of an agent."""
 
@@ -51,6 +52,14 @@ class SlotPlanner:
     @property
     def window_seconds(self) -> float:
         return self.round_seconds * (self.schedule.window_rounds if self.schedule else 8)
+
+    @property
+    def is_fetch_for_placeholder(self) -> bool:
+        """True if `next_fetch` is for the last slot of a sampled fleet's short schedule, or a later one."""
+        slot_rounds = self.schedule.slot_rounds if self.schedule else ()
+        return (
+            0 < len(slot_rounds) <= _MAX_SAMPLED_SLOT_COUNT and self.next_fetch.slot_round >= slot_rounds[-1]
+        )
 
     def estimate_close_time(self, round_index: int) -> float:
         assert self.schedule is not None

@@ -33,6 +33,8 @@ class Policy:
     """False outside the rollout, if revoked or possibly rolled back, and once the lease has expired."""
     server_public_key: bytes = b""
     """Identifies the cluster whose `version` this is."""
+    is_stable: bool = False
+    """True if the device is held on this version. It soon is too old for a gradient."""
 
 
 @dataclass
@@ -139,6 +141,12 @@ class PolicySync:
 
     def record_version(self, version: int) -> None:
         self.highest_version_seen = max(self.highest_version_seen, version)
+        if self.verified.version > self.highest_version_seen:  # only a base from `keep_base` can be
+            self.verified = self.initial
+
+    def keep_base(self, policy: Policy) -> None:
+        """Take an earlier server key's policy. It may be forged, so it acts only after a digest check."""
+        self.verified = Policy(policy.version, policy.coefficients)
 
     def add_part(
         self,

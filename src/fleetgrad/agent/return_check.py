@@ -1,110 +1,263 @@
-"""The check of a device without a model: it compares the measured returns of the policy and the fallback.
+"""The check of a device without a model: a sequential test of the policy against the fallback.
 
-clients/c/src/return_check.c makes the same decisions, but has no `is_partial`.
+The preferred arm runs, except in a *pair*: two episodes, one of each arm, in the order of a fair coin. Each
+pair multiplies the statistics of an e-detector, and the preference changes when they reach `THRESHOLD`.
+
+Invariant: the scale and the margin of a pair are fixed before its coin, and its score is an odd, increasing
+function. So if the policy's returns in the two episodes sum to at least the fallback's, each multiplier's
+expectation over the coin is at most 1, for any history and any drift. Before each pair, at most 1 is added
+to a statistic, so false refusals are on average at least `THRESHOLD` pairs apart. Past returns only schedule
+and scale the pairs, and are never evidence.
+
+clients/c/src/return_check.c makes the same decisions. See journal/decisions/randomized-return-check.md.
 """
 
 import math
-import sys
+import operator
+import secrets
+import statistics
+import struct
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple, Self
 
-_MIN_EPISODE_COUNT, _AVERAGED_EPISODE_COUNT = 8, 32
-_DRIFT_ALLOWANCE, _MAX_DROP, _TRIAL_THRESHOLD = 3.0, 5.0, 4.0
-"""Of Page's cumulative sum, in standard deviations of the returns. A trial needs three bad episodes."""
-_TRIAL_EPISODE_COUNT, _REFUSAL_EPISODE_COUNT = 8, 32
-_PAIR_COUNT = _TRIAL_EPISODE_COUNT // 2
-_MAX_RETURN = 1e150
-"""A larger magnitude could overflow the variance."""
+from fleetgrad.agent.store import Document
+
+THRESHOLD = 100.0
+BET_FRACTIONS, BET_WEIGHTS = (0.5, 0.95), (0.1, 0.9)
+"""Six clear losses reach `THRESHOLD`. Five would occur by chance every 62 pairs."""
+_MAX_INTERVAL, _MAX_REFUSED_INTERVAL = 45, 35
+"""In episodes between two pairs. The periods, 47 and 37, are prime, so pairs visit each phase of a week."""
+_SHORT_INTERVAL, _INTERVAL_FACTOR = 10, 4
+_MIN_CLEAR_PAYOFF, _MAX_MARGINAL_EVIDENCE = 0.9, 1.25
+"""A clear loss shortens the interval. A loss that leaves only marginal evidence lengthens it."""
+_HISTORY_LENGTH, _SCALE_LENGTH, _MEDIAN_RADIUS = 256, 64, 3
+_LEVEL_LENGTH, _DROP_LENGTH, _MIN_DROP = 9, 2, 1.25
+"""A drop is `_DROP_LENGTH` returns that are `_MIN_DROP` scales below the median of `_LEVEL_LENGTH` others."""
+_MIN_SINGLE_DROP = 3.0
+"""One return that is this many scales below the whole history is a drop too."""
+_STANDARD_ERROR_COUNT = 2.0
+"""With 2, up to four outliers of any size are not significant."""
+_MAX_ATTEMPT_COUNT = 4
+"""A pair repeats an episode without any reward, and is abandoned after this many."""
+_MAX_UNMEASURED_COUNT = 16
+_MAX_REWARD = 1e150
+"""A larger magnitude could overflow a sum of squares, and counts as missing."""
+_MIN_SCALE = 1e-150
+_UINT64_MASK = 2**64 - 1
 
 
-def _convert_return(episode_return: float) -> float:
-    """Return NaN, which marks a missing return, unless the magnitude is at most `_MAX_RETURN`."""
-    return float(episode_return) if math.fabs(episode_return) <= _MAX_RETURN else math.nan
+class _EventStatistics(NamedTuple):
+    mean: float
+    variance: float
+    """Of `mean`."""
 
 
-class ReturnCheck:
-    """After a lasting drop of the returns, episodes alternate between the fallback and the policy.
+def _clip_value(value: float, limit: float) -> float:
+    return min(max(value, -limit), limit)
 
-    If the fallback wins this trial, it runs alone until the next one. So a cold week alone causes no refusal.
+
+def _add_values(values: Iterable[float]) -> float:
+    """Round as a loop in C does. The built-in `sum` compensates its rounding errors."""
+    total = 0.0
+    for value in values:
+        total += value
+    return total
+
+
+def _subtract_running_median(values: Sequence[float]) -> list[float]:
+    return [
+        value - statistics.median(values[max(index - _MEDIAN_RADIUS, 0) : index + _MEDIAN_RADIUS + 1])
+        for index, value in enumerate(values)
+    ]
+
+
+def _summarize_events(history: Sequence[tuple[float, bool]], scale: float) -> list[_EventStatistics]:
+    """Summarize the events of the policy and of the fallback: the parts of their residuals beyond `scale`.
+
+    A return must differ from its arm's running median both with and without the level of all episodes.
+    Otherwise a change of that level between an arm's rare episodes would count as an event.
     """
+    returns = [value for value, _ in history]
+    detrended_returns, summaries = _subtract_running_median(returns), []
+    for arm in (True, False):
+        indexes = [index for index, (_, is_policy) in enumerate(history) if is_policy == arm]
+        columns = (_subtract_running_median([x[i] for i in indexes]) for x in (returns, detrended_returns))
+        residuals = (sorted((first, second, 0.0))[1] for first, second in zip(*columns, strict=True))
+        excesses = [(residual - _clip_value(residual, scale)) / len(indexes) for residual in residuals]
+        summaries.append(_EventStatistics(_add_values(excesses), _add_values(x * x for x in excesses)))
+    return summaries
 
-    def __init__(self) -> None:
-        self._episode_count = self._remaining_count = 0
-        """The second counts down the episodes of a refusal and then those of the trial that follows it."""
-        self._mean = self._variance = self._cumulative_drop = self._policy_advantage = 0.0
-        self._fallback_return = self._fallback_sum = 0.0
-        self._keeps_reference = False
-        """True if a return is missing or an episode partial. A lasting drop then repeats the trial."""
-        self._delay_count = 0
-        """The episodes until a trial may start. Firmware may never measure the fallback's returns."""
-        self._min_mean = -math.inf
-        """The highest of the reference's lower limits so far and the fallback's mean in the last trial."""
-        self._decline_delay_count = 0
-        """The episodes until a mean below `_min_mean` may start a trial."""
-        self._pair_margin = 0.0
-        """By how much the fallback must win the running trial, per complete pair."""
-        self._is_refused = self._is_fallback_partial = False
+
+def _subtract_rewards(first: Sequence[float], second: Sequence[float]) -> float:
+    """Return the difference of the measured rewards. Episodes of equal length count the same steps."""
+    if len(first) == len(second):
+        return _add_values(filter(math.isfinite, map(operator.sub, first, second)))
+    return _add_values(filter(math.isfinite, first)) - _add_values(filter(math.isfinite, second))
+
+
+@dataclass
+class ReturnCheck:
+    random_state: int = field(default_factory=lambda: secrets.randbits(64))
+    is_refused: bool = False
+    """The verdict. If True, the fallback is the preferred arm."""
+    evidence: list[float] = field(default_factory=lambda: [0.0] * len(BET_FRACTIONS))
+    """Against the preferred arm, for each of `BET_FRACTIONS`."""
+    follows_clear_loss: bool = False
+    """Whether the preferred arm lost the last pair by at least `_MIN_CLEAR_PAYOFF` scales."""
+    history: list[tuple[float, bool]] = field(default_factory=list)
+    """The return of each recent episode that had all of its rewards, and whether the policy acted."""
+    interval: int = _MAX_INTERVAL
+    """The number of episodes between two pairs while there is no evidence."""
+    elapsed_count: int = 0
+    """The episodes since the last pair or, within a pair, the consecutive ones without any reward."""
+    unmeasured_count: int = 0
+    """The policy's consecutive episodes without any reward."""
+    pair_arm: bool | None = None
+    """Within a pair, whether the policy acts in the next episode."""
+    first_rewards: list[float] = field(default_factory=list)
+    scale: float = _MIN_SCALE
+    margin: float = 0.0
+    """These three are of the current pair. The margin is added to the policy's return."""
+
+    def to_document(self) -> Document:
+        return vars(self).copy()
+
+    @classmethod
+    def from_document(cls, document: Document) -> Self:
+        check = cls(**document)
+        check.history = [(float(value), bool(is_policy)) for value, is_policy in check.history]
+        return check
 
     @property
     def allows_policy(self) -> bool:
-        count = self._remaining_count
-        return count == 0 or (count < _TRIAL_EPISODE_COUNT and count % 2 == 1)
+        return not self.is_refused if self.pair_arm is None else self.pair_arm
 
-    def record_episode(self, episode_return: float, is_partial: bool = False) -> None:
-        """Call it after each episode in which the policy acted whenever `allows_policy` was true.
+    @property
+    def is_unmeasured(self) -> bool:
+        """Whether the policy is refused because its episodes have no rewards."""
+        return self.unmeasured_count >= _MAX_UNMEASURED_COUNT
 
-        An episode with `is_partial` lacks some actions or rewards. It can start a refusal, but it cannot
-        end one, or make the policy's returns the reference.
+    def record_episode(self, rewards: float | Sequence[float]) -> None:
+        """Record the return, or each step's reward, of an episode in which `allows_policy` chose the arm."""
+        is_policy, values = self.allows_policy, _convert_rewards(rewards)
+        is_measured = any(map(math.isfinite, values))
+        is_complete = self._extend_history(values, is_policy)
+        self.elapsed_count += 1
+        if is_policy:
+            self.unmeasured_count = 0 if is_measured else self.unmeasured_count + 1
+        if self.is_unmeasured and not self.is_refused:
+            self._reverse_verdict(_SHORT_INTERVAL)
+            self._end_pair()
+        elif self.pair_arm is None:
+            if not self.is_refused and is_complete and self._has_dropped():
+                self.interval = 0
+            self._start_due_pair()
+        elif not is_measured:
+            if self.elapsed_count == _MAX_ATTEMPT_COUNT:
+                self.interval = _MAX_INTERVAL
+                self._end_pair()
+        elif not self.first_rewards:
+            self.first_rewards, self.pair_arm, self.elapsed_count = values, not is_policy, 0
+        else:
+            difference = _subtract_rewards(values, self.first_rewards)
+            self._score_pair(difference if is_policy else -difference)
+
+    def record_reference(self, rewards: float | Sequence[float]) -> None:
+        """Record an episode in which the device had no policy or no permission to act."""
+        self._extend_history(_convert_rewards(rewards), is_policy=False)
+
+    def _extend_history(self, rewards: list[float], is_policy: bool) -> bool:
+        """Return False, and add nothing, if one of `rewards` is missing."""
+        episode_return = _add_values(rewards)
+        if is_complete := math.fabs(episode_return) <= _MAX_REWARD:
+            self.history = [*self.history[1 - _HISTORY_LENGTH :], (episode_return, is_policy)]
+        return is_complete
+
+    def _estimate_scale(self) -> float:
+        """Return the 7/8 quantile of the recent changes between consecutive returns of the same arm."""
+        changes, previous = [], dict[bool, float]()
+        for value, is_policy in self.history[-_SCALE_LENGTH:]:
+            if is_policy in previous:
+                changes.append(math.fabs(value - previous[is_policy]))
+            previous[is_policy] = value
+        # One outlier and one step of the level give three large changes, however short the history is.
+        omitted_count = max(len(changes) // 8, min(len(changes) // 2, 3))
+        return max(sorted(changes)[-1 - omitted_count] if changes else 0.0, _MIN_SCALE)
+
+    def _estimate_margin(self) -> float:
+        """Return the policy's advantage per episode in rare events, which clipping removes from the score.
+
+        It exceeds `scale` only if it is significant, which bounds the effect of wrong rewards.
+        Unless the policy is refused it is at least 0, so that it cannot cause a false refusal.
         """
-        episode_return = _convert_return(episode_return)
-        if self._remaining_count:
-            self._keeps_reference |= is_partial
-            if is_partial and self._is_refused:
-                episode_return = math.nan
-            if not self.allows_policy:
-                self._fallback_return, self._is_fallback_partial = episode_return, is_partial
-            elif math.isfinite(advantage := episode_return - self._fallback_return):
-                self._policy_advantage += advantage + self._pair_margin
-                self._fallback_sum += self._fallback_return
-            else:
-                self._keeps_reference = True
-                if math.isfinite(episode_return) and not self._is_fallback_partial:
-                    self._delay_count = _REFUSAL_EPISODE_COUNT
-            self._remaining_count -= 1
-            if self._remaining_count == _TRIAL_EPISODE_COUNT:
-                self._policy_advantage = -sys.float_info.min  # without a complete pair, the refusal stays
-            elif self._remaining_count == 0:
-                self._is_refused = self._policy_advantage < 0
-                if self._is_refused:
-                    self._remaining_count = _REFUSAL_EPISODE_COUNT + _TRIAL_EPISODE_COUNT
-                if self._remaining_count or not self._keeps_reference:
-                    self._episode_count = self._delay_count = 0
-                    self._min_mean = -math.inf if self._is_refused else self._fallback_sum / _PAIR_COUNT
-                self._policy_advantage = self._fallback_sum = self._pair_margin = 0.0
-                self._keeps_reference, self._decline_delay_count = False, _AVERAGED_EPISODE_COUNT
-            return
-        if self._episode_count >= _MIN_EPISODE_COUNT and math.isfinite(episode_return):
-            drop = (self._mean - episode_return) / (math.sqrt(self._variance) + 1e-12)
-            self._cumulative_drop = max(self._cumulative_drop + min(drop, _MAX_DROP) - _DRIFT_ALLOWANCE, 0.0)
-        if self._cumulative_drop == 0:
-            self.record_reference(episode_return)
-        self._delay_count = max(self._delay_count - 1, 0)
-        self._decline_delay_count = max(self._decline_delay_count - 1, 0)
-        has_declined = self._episode_count == _AVERAGED_EPISODE_COUNT and self._mean < self._min_mean
-        if self._delay_count:
-            self._cumulative_drop = min(self._cumulative_drop, _TRIAL_THRESHOLD)
-        elif self._cumulative_drop > _TRIAL_THRESHOLD:
-            self._cumulative_drop, self._remaining_count = 0.0, _TRIAL_EPISODE_COUNT
-        elif has_declined and not self._decline_delay_count:
-            self._cumulative_drop, self._remaining_count = 0.0, _TRIAL_EPISODE_COUNT
-            # Each season starts such trials, so the fallback must win by one standard deviation per pair.
-            self._pair_margin = math.sqrt(self._variance)
+        policy, fallback = _summarize_events(self.history, self.scale)
+        advantage = policy.mean - fallback.mean
+        lower_bound = advantage - _STANDARD_ERROR_COUNT * math.sqrt(policy.variance + fallback.variance)
+        # The fallback's few episodes may contain no event, and the policy may have lowered the events' cost.
+        return max(lower_bound, min(advantage if self.is_refused else 2 * math.fabs(advantage), self.scale))
 
-    def record_reference(self, episode_return: float) -> None:
-        """Call it after each episode in which the device had no policy or no permission to act."""
-        if math.isfinite(episode_return := _convert_return(episode_return)):
-            self._episode_count = min(self._episode_count + 1, _AVERAGED_EPISODE_COUNT)
-            weight, error = 1 / self._episode_count, episode_return - self._mean
-            self._mean += weight * error
-            self._variance = (1 - weight) * (self._variance + weight * error * error)
-            if self._episode_count == _AVERAGED_EPISODE_COUNT:
-                limit = self._mean - _DRIFT_ALLOWANCE * math.sqrt(self._variance)
-                self._min_mean = max(self._min_mean, limit)
+    def _has_dropped(self) -> bool:
+        returns = [value for value, _ in self.history]
+        has_just_won = self.elapsed_count <= _DROP_LENGTH and self._get_mean_evidence() <= 1
+        if len(returns) <= _LEVEL_LENGTH:
+            return False
+        single_drop, drop = min(returns[:-1]) - returns[-1], 0.0
+        if len(returns) >= _LEVEL_LENGTH + _DROP_LENGTH and not has_just_won:
+            level = statistics.median(returns[-_LEVEL_LENGTH - _DROP_LENGTH : -_DROP_LENGTH])
+            drop = level - max(returns[-_DROP_LENGTH:])
+        if max(single_drop, drop) <= 0:
+            return False
+        scale = self._estimate_scale()
+        return single_drop > _MIN_SINGLE_DROP * scale or drop > _MIN_DROP * scale
+
+    def _get_mean_evidence(self) -> float:
+        return _add_values(self.evidence) / len(self.evidence)
+
+    def _start_due_pair(self) -> None:
+        """The fourth power of the evidence divides `interval`, so clear losses make pairs consecutive."""
+        evidence = max(self._get_mean_evidence(), 1.0)
+        square = evidence * evidence
+        interval = min(self.interval, _MAX_REFUSED_INTERVAL) if self.is_refused else self.interval
+        if (self.elapsed_count + 1) * square * square > interval:
+            self.scale = self._estimate_scale()
+            self.margin = self._estimate_margin()
+            self.pair_arm, self.elapsed_count = self._draw_bit(), 0
+
+    def _score_pair(self, policy_advantage: float) -> None:
+        score = _clip_value(policy_advantage + self.margin, self.scale) / self.scale
+        payoff = score if self.is_refused else -score
+        self.evidence = [
+            max(value + self.follows_clear_loss, 1.0) * (1 + fraction * payoff)
+            for value, fraction in zip(self.evidence, BET_FRACTIONS, strict=True)
+        ]
+        self.follows_clear_loss = payoff >= _MIN_CLEAR_PAYOFF
+        if self._get_mean_evidence() <= (_MAX_MARGINAL_EVIDENCE if payoff > 0 else 1):
+            self.interval = min(_INTERVAL_FACTOR * self.interval + 1, _MAX_INTERVAL)
+        elif self.follows_clear_loss:
+            self.interval //= _INTERVAL_FACTOR
+        if _add_values(map(operator.mul, BET_WEIGHTS, self.evidence)) >= THRESHOLD:
+            self._reverse_verdict(_SHORT_INTERVAL if self.is_refused else _MAX_INTERVAL)
+        self._end_pair()
+        self._start_due_pair()
+
+    def _end_pair(self) -> None:
+        self.pair_arm, self.first_rewards, self.elapsed_count = None, [], 0
+
+    def _reverse_verdict(self, interval: int) -> None:
+        self.is_refused, self.evidence = not self.is_refused, [0.0] * len(BET_FRACTIONS)
+        self.follows_clear_loss, self.interval = False, interval
+
+    def _draw_bit(self) -> bool:
+        """Return the highest bit of the next output of SplitMix64, which C can reproduce."""
+        self.random_state = (self.random_state + 0x9E3779B97F4A7C15) & _UINT64_MASK
+        # C firmware may leave `random_state` at 0. The bits of `scale` differ between such devices.
+        value = self.random_state ^ int.from_bytes(struct.pack(">d", self.scale))
+        value = ((value ^ value >> 30) * 0xBF58476D1CE4E5B9) & _UINT64_MASK
+        return bool(((value ^ value >> 27) * 0x94D049BB133111EB) >> 63 & 1)
+
+
+def _convert_rewards(rewards: float | Sequence[float]) -> list[float]:
+    """Return NaN for each missing reward."""
+    values = rewards if isinstance(rewards, Iterable) else [rewards]
+    return [float(value) if math.fabs(value) <= _MAX_REWARD else math.nan for value in values]

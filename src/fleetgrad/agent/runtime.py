@@ -14,6 +14,7 @@ from typing import Any, Literal, Self
 
 import numpy as np
 
+from fleetgrad.agent.boot_store import open_boot_store, read_boot_time
 from fleetgrad.agent.callbacks import CallbackGuard, CallbackWorker
 from fleetgrad.agent.channel import Transmission
 from fleetgrad.agent.controller import DEFAULT_BYTE_BUDGET, Agent, GradientRequest
@@ -21,7 +22,7 @@ from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.policy_sync import Policy
-from fleetgrad.agent.sources import GradientSource
+from fleetgrad.agent.sources import GradientSource, LatestGradient
 from fleetgrad.agent.store import MonitoredFileStore
 from fleetgrad.agent.transports import HttpTransport, Transport, UdpTransport
 from fleetgrad.agent.undelivered import Undelivered
@@ -59,6 +60,7 @@ class AgentRuntime:
         source: Without one, the controller only follows the policy. Any `fault` and `activity` are reported.
         compute_seconds: How long `source` takes. A gradient is requested this much earlier.
         listener: Its methods run in order in one thread. Exceptions of it and `source` are only logged.
+        runtime_directory: A tmpfs for the lease. The default is $FLEETGRAD_RUNTIME_DIRECTORY, or /dev/shm.
     """
 
     def __init__(
@@ -72,6 +74,7 @@ class AgentRuntime:
         byte_budget: int = DEFAULT_BYTE_BUDGET,
         compute_seconds: float = 1.0,
         listener: AgentListener | None = None,
+        runtime_directory: Path | None = None,
     ) -> None:
         if transport not in _TRANSPORTS:
             raise InputError(f"transport={transport!r} is not one of {list(_TRANSPORTS)}")
@@ -107,13 +110,19 @@ class AgentRuntime:
                 identity,
                 _read_clock(),
                 store=store,
+                boot_store=open_boot_store(runtime_directory, identity),
+                boot_time=read_boot_time(),
                 listener=None if listener is None else self._guard.wrap_listener(listener, listener_worker),
                 byte_budget=byte_budget,
                 overhead=self._transport.overhead,
                 compute_seconds=compute_seconds,
                 has_pending_outcomes=listener_worker.has_required_callbacks,
+                follows_addresses=True,
             )
+            self._replicas = identity.replicas
             self._resources = resources.pop_all()
+        if isinstance(source, LatestGradient):
+            source.state_directory = source.state_directory or state_directory
 
     def __enter__(self) -> Self:
         if self._is_stopping.is_set():
@@ -160,6 +169,10 @@ class AgentRuntime:
         """Why the last request was refused, or None if it was served."""
         return self._agent.refusal_reason
 
+    @property
+    def key_generation(self) -> int:
+        return self._agent.key_generation
+
     def get_metered_bytes(self) -> int:
         """Return the traffic of the last hour."""
         return self._agent.get_metered_bytes(_read_clock())
@@ -184,6 +197,10 @@ class AgentRuntime:
             fault, activity = self._read_status()
         self._agent.report_fault(fault)
         self._agent.report_activity(activity)
+        if self._agent.replicas != self._replicas:
+            self._replicas = self._agent.replicas
+            self._transport.set_replicas(self._replicas)
+            self._agent.set_overhead(self._transport.overhead)
         self._is_online = any(route.is_routable() for route in self._transport.routes)
         return self._agent.poll(_read_clock(), self._is_online)
 
@@ -247,7 +264,8 @@ class AgentRuntime:
             )
             return None
         gradients = encode_blocks(self._basis, gradient.values, request.block_indexes, self._rng)
-        return replace(request, policy=gradient.policy), gradients
+        policy = replace(gradient.policy, server_public_key=request.policy.server_public_key)
+        return replace(request, policy=policy), gradients
 
 
 def _read_clock() -> float:

@@ -2,14 +2,17 @@
 
 import math
 import re
+from collections.abc import Callable
 
 from fleetgrad import __version__
 from fleetgrad.agent.channel import Channel, Transmission
-from fleetgrad.agent.identity import Identity
+from fleetgrad.agent.key_follower import KeyFollower
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.meter import HOUR_SECONDS
 from fleetgrad.agent.outbox import Outbox
 from fleetgrad.agent.policy_sync import Policy, PolicySync
+from fleetgrad.agent.poller import Poller
+from fleetgrad.agent.unsaved_allowance import MIN_FETCH_COUNT, UnsavedAllowance
 from fleetgrad.protocol.codec import QUERY_SIZE
 from fleetgrad.protocol.messages import (
     MAX_GRADIENT_BYTES_PER_SUBMISSION,
@@ -26,7 +29,8 @@ BUDGET_RETRY_SECONDS = 60.0
 RELEASE = tuple(map(int, re.findall(r"\d+", __version__)[:3]))
 
 # How much of the budget each kind of request may fill.
-_SUBMISSION_SHARE = 1.0
+_POLL_SHARE = 1.0
+_SUBMISSION_SHARE = 0.97
 _FETCH_SHARE = 0.95
 _PACING_SHARE = 0.85
 _REPEATED_FETCH_SHARE = 0.6
@@ -41,9 +45,9 @@ _PIPELINED_RESERVABLE_SHARE = 0.1
 """The same on a slow link, whose many fetches in flight would otherwise leave no budget for hedges."""
 _MAX_OVERDUE_SHARE = 0.25
 """Of the budget, for the reservations of lost fetches: after a restart they count as used for 85 minutes."""
-_MIN_CREDITED_UPTIME_SECONDS = 180.0
-"""Its share of the default budget lets a process that cannot save fetch at once."""
-_MAX_CREDITED_RETRY_COUNT = 3
+_UNCONFIRMED_SHARE = 0.3
+"""After a process without a reply. The rest is for the polls that can confirm that the meter has aged."""
+_POLL_RETRY_SECONDS = 10.0
 _MIN_PART_COUNT = 2
 """An update across a block rotation has two parts, and on a slow link a second round trip makes it stale."""
 
@@ -51,28 +55,32 @@ _MIN_PART_COUNT = 2
 class Sender:
     def __init__(
         self,
-        identity: Identity,
+        keys: KeyFollower,
         channel: Channel,
         sync: PolicySync,
         outbox: Outbox,
+        poller: Poller,
         listener: AgentListener,
         byte_budget: int,
-        now: float,
+        allowance: UnsavedAllowance,
     ) -> None:
         self.transmissions: list[Transmission] = []
         self.is_over_budget = False
         """Whether the last request, other than a hedge, was held back."""
-        self.has_unsaved_meter = False
-        """True while no save has succeeded, so that the byte counts of earlier processes may be lost too."""
+        self.is_blocked = False
+        """True while a restart could undo a stop, which any request would acknowledge."""
+        self.get_held_version: Callable[[], int] = lambda: 0
         self.fault = DeviceFault.NONE
         self.activity = DeviceActivity.UNKNOWN
-        self._identity = identity
+        self._keys, self._identity = keys, keys.identity
+        self._root_fingerprint = keys.identity.root.fingerprint if keys.identity.root else b""
         self._channel = channel
         self._sync = sync
         self._outbox = outbox
+        self._poller = poller
         self._listener = listener
         self._byte_budget = byte_budget
-        self._start_time = now
+        self._allowance = allowance
         self._submission_bytes = 0
         """Of the requests without a fetch since the last reply to one, and of their replies."""
 
@@ -84,34 +92,30 @@ class Sender:
     def min_byte_budget(self) -> int:
         return math.ceil(self._channel.get_max_fetch_bytes(1) / _FETCH_SHARE)
 
-    def _compute_budget(self, now: float, has_credit: bool = True) -> float:
-        """With `has_unsaved_meter`, a process gets only its uptime's share of the hour's budget."""
-        if not self.has_unsaved_meter or (uptime_seconds := now - self._start_time) >= HOUR_SECONDS:
-            return self._byte_budget
-        meter = self._channel.meter
-        restored_bytes = meter.get_committed_bytes(now) - meter.reserved_bytes - meter.process_bytes
-        if not has_credit:
-            return restored_bytes / _FETCH_SHARE + uptime_seconds / HOUR_SECONDS * self._byte_budget
-        share = max(uptime_seconds, _MIN_CREDITED_UPTIME_SECONDS) / HOUR_SECONDS
-        process_budget = max(share * self._byte_budget, self.min_byte_budget)
-        # A lost request keeps its reservation, which must not prevent a fetch from the next replica.
-        retry_count = min(self._channel.count_overdue_requests(), _MAX_CREDITED_RETRY_COUNT)
-        process_budget += retry_count * self.min_byte_budget
-        return min(restored_bytes / _FETCH_SHARE + process_budget, self._byte_budget)
+    def _get_spare_bytes(self, budget_share: float, now: float) -> float:
+        """Return what a request may commit. While the meter is unsaved, the others leave room for a poll."""
+        is_poll, meter = budget_share == _POLL_SHARE, self._channel.meter
+        if meter.follows_unanswered_process and not is_poll:
+            budget_share = min(budget_share, _UNCONFIRMED_SHARE)
+        allowance_bytes = self._allowance.get_spare_bytes(now) - (
+            0 if is_poll else self._channel.max_poll_bytes
+        )
+        return min(budget_share * self._byte_budget - meter.get_committed_bytes(now), allowance_bytes)
 
     def count_affordable_padded_fetches(self, now: float) -> int:
-        spare_bytes = _PACING_SHARE * self._compute_budget(now) - self._channel.meter.get_committed_bytes(now)
-        return int(spare_bytes / self._channel.padded_exchange_bytes)
+        return int(self._get_spare_bytes(_PACING_SHARE, now) / self._channel.padded_exchange_bytes)
 
     def choose_part_count(self, now: float) -> int:
         """Return how many parts one fetch may ask for."""
         if self._channel.pads_fetches:
             return 1
-        byte_budget = self._compute_budget(now)
-        spare_bytes = byte_budget - self._channel.meter.get_committed_bytes(now)
-        if spare_bytes < (1 - _FETCH_SHARE) * byte_budget + self._channel.get_max_fetch_bytes(2):
+        spare_bytes = self._get_spare_bytes(_FETCH_SHARE, now)
+        fetch_count = MIN_FETCH_COUNT if self._allowance.is_active else 1
+        if spare_bytes < fetch_count * self._channel.get_max_fetch_bytes(2):
             return 1
-        spare_part_count = spare_bytes / self._channel.max_part_bytes
+        spare_part_count = (
+            spare_bytes + (1 - _FETCH_SHARE) * self._byte_budget
+        ) / self._channel.max_part_bytes
         is_lossy = self._channel.sum_overdue_bytes(now) > _MAX_OVERDUE_SHARE * self._byte_budget
         if self._channel.link.has_outage or is_lossy:
             return _MIN_PART_COUNT  # the reservations of lost requests would add up
@@ -129,6 +133,23 @@ class Sender:
 
     def record_fetch_reply(self) -> None:
         self._submission_bytes = 0
+
+    def send_poll(self, now: float) -> bool:
+        request = Request(self._identity.spec.fingerprint, 0, is_poll=True)
+        if not (is_sent := self._send_request(request, None, _POLL_SHARE, now, is_hedge=True)):
+            self._poller.postpone_poll(now + _POLL_RETRY_SECONDS)
+        return is_sent
+
+    def send_certificate_request(self, now: float) -> None:
+        """It acknowledges nothing, so neither a block nor a refusal's delay applies."""
+        if self._get_spare_bytes(_POLL_SHARE, now) < self._channel.certificate_exchange_bytes:
+            self._keys.postpone_request(now + _POLL_RETRY_SECONDS)
+            return
+        datagram, number = self._keys.create_request(now)
+        self._channel.record_certificate_request(now)
+        self.transmissions.append(
+            Transmission(self._channel.addresses.choose_certificate_index(number), datagram)
+        )
 
     def send_submission(self, submission: Submission, now: float) -> bool:
         """Return False if the budget does not allow it."""
@@ -189,33 +210,40 @@ class Sender:
         now: float,
         is_hedge: bool = False,
     ) -> bool:
+        if self.is_blocked:
+            return False
+        request.stop_token = self._poller.stop_token
         request.highest_version_seen = self._sync.highest_version_seen
         request.settings_digest, request.fault = self._sync.settings_digest, self.fault
-        if request.fetch is not None:
-            is_off = self.activity == DeviceActivity.UNKNOWN and not self._sync.may_act
+        is_poll = request.is_poll
+        if request.fetch is not None or is_poll:
+            is_off = not self._sync.may_act and (is_poll or self.activity == DeviceActivity.UNKNOWN)
+            request.held_version = self.get_held_version()
             request.report = DeviceReport(DeviceActivity.OFF if is_off else self.activity, RELEASE)
-        request.recovers_sequence = self._outbox.needs_recovery
-        byte_limit, submission_bytes = budget_share * self._compute_budget(now), 0
-        if request.fetch is None:
+        if request.fetch is not None:
+            request.root_fingerprint = self._root_fingerprint
+        request.recovers_sequence = self._outbox.needs_recovery and not is_poll
+        spare_bytes, submission_bytes = self._get_spare_bytes(budget_share, now), 0
+        if request.fetch is None and not is_poll:
             submission_bytes = self._channel.max_submission_exchange_bytes
             if self._displaces_fetch(submission_bytes):
-                byte_limit = 0
+                spare_bytes = 0
         # An unsaved counter can be refused as `REPLAYED`, and the fetch must then fit a second time.
         self._channel.prefers_cookie = (
-            self.has_unsaved_meter and self.count_affordable_padded_fetches(now) < 2
+            self._allowance.is_active and self.count_affordable_padded_fetches(now) < 2
         )
-        transmission = self._channel.seal_request(request, base, byte_limit, is_hedge, now)
-        if transmission is None and self.has_unsaved_meter:
-            # Restored reservations may block the credit, which each restart renews, but no more than that.
-            byte_limit = min(byte_limit, budget_share * self._compute_budget(now, has_credit=False))
-            withheld_bytes = budget_share * self._byte_budget - byte_limit
-            transmission = self._channel.seal_request(
-                request, base, byte_limit, is_hedge, now, withheld_bytes
-            )
+        # Only an ordinary reply has the round, which confirms the downtime.
+        request.is_poll &= self._channel.meter.aged_meter is None
+        replica_index = self._poller.choose_replica_index() if is_poll else None
+        transmission = self._channel.seal_request(
+            request, base, spare_bytes, budget_share * self._byte_budget, is_hedge, now, replica_index
+        )
         if not is_hedge:
             self.is_over_budget = transmission is None
         if transmission is not None:
             self._submission_bytes += submission_bytes
             self.transmissions.append(transmission)
+            self._keys.record_request(self._channel.link.timeout_seconds, now)
+            self._poller.record_request(request, transmission.replica_index, now)
             self._listener.record_request(self._identity.name, request, now)
         return transmission is not None

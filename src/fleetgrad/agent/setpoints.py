@@ -77,7 +77,7 @@ class SetpointRules:
         return Setpoints(
             min(cooling.item(), self._max_setpoint),
             None if heating is None else max(heating.item(), self._min_setpoint),
-            origin if limited_action == action else "comfort_limit",
+            origin if low < action < high else "comfort_limit",
         )
 
     def limit_recovery(
@@ -91,6 +91,13 @@ class SetpointRules:
             heating=max(limit_recovery(self._nameplate, *values).item(), self._min_setpoint)
         )
 
+    def compute_backup_setpoint(self, setpoints: Setpoints) -> float | None:
+        """Return the indoor temperature below which `limit_recovery` expects the resistance heater to run."""
+        droop = self._nameplate.backup_droop
+        if droop is None or setpoints.heating is None or not self._nameplate.has_staged_backup:
+            return None
+        return setpoints.heating - float(droop.item())
+
     def get_own_setpoints(self, is_heating: bool) -> Setpoints:
         if self._own_setpoints is None:
             return self.convert_action(0.0, is_heating, "fallback")
@@ -103,26 +110,16 @@ class SetpointRules:
         offsets = np.where(days.load_signs < 0, self._preferred - heating, cooling - self._preferred)
         return np.full(days.prices.shape, offsets / SETPOINT_RANGE)
 
-    def convert_override(self, temperature: float, is_heating: bool) -> Setpoints:
-        """An override sets one mode's setpoint."""
-        cooling, heating, _ = self.get_own_setpoints(is_heating)
+    def convert_override(self, temperature: float, is_heating: bool | None) -> Setpoints:
+        """An override sets one mode's setpoint. If `is_heating` is None, both setpoints bracket it."""
+        cooling, heating, _ = self.get_own_setpoints(bool(is_heating))
         if heating is None:
             return Setpoints(temperature, None, "occupant")
+        if is_heating is None:
+            return Setpoints(temperature + MIN_DEADBAND, temperature - MIN_DEADBAND, "occupant")
         if is_heating:
             return Setpoints(max(cooling, temperature + 2 * MIN_DEADBAND), temperature, "occupant")
         return Setpoints(temperature, min(heating, temperature - 2 * MIN_DEADBAND), "occupant")
-
-    def find_override_modes(self, cooling: float, heating: float) -> list[bool]:
-        """Return each value of `is_heating` in which an override can have these setpoints.
-
-        The interlock only moves the other mode's setpoint further from the override.
-        """
-        modes = []
-        for is_heating, temperature in ((True, heating), (False, cooling)):
-            min_cooling, max_heating, _ = self.convert_override(temperature, is_heating)
-            if max_heating is not None and cooling >= min_cooling and heating <= max_heating:
-                modes.append(is_heating)
-        return modes
 
     def apply_interlock(
         self, setpoints: Setpoints, is_heating: bool, indoor_temperature: float, previous: tuple[float, float]

@@ -2,6 +2,7 @@
 
 from collections import deque
 from dataclasses import dataclass, replace
+from pathlib import Path
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -62,6 +63,8 @@ class LatestGradient:
     def __init__(self) -> None:
         self.activity, self.fault = DeviceActivity.UNKNOWN, DeviceFault.NONE
         """For `AgentRuntime` to report."""
+        self.state_directory: Path | None = None
+        """Where `Actor` saves its check. `AgentRuntime` replaces None by its own directory."""
         self._gradients: deque[Gradient] = deque(maxlen=1)
 
     def put_gradient(self, gradient: Gradient) -> None:

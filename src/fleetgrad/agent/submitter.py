@@ -20,7 +20,7 @@ from fleetgrad.protocol.messages import (
 )
 
 _REPEAT_INTERVAL_ROUNDS = 0.25
-_HEDGE_ARRIVAL_ROUNDS = 0.55
+_HEDGE_ARRIVAL_ROUNDS = 0.15
 """After the scheduled close, while a round that lacks rows still waits for them."""
 _MAX_REPEATING_ROUND_TRIP_ROUNDS = 6
 """On a slower link, a failure is too old to say anything about the coordinator's present state."""
@@ -209,7 +209,7 @@ class Submitter:
     def _is_last_attempt_for_slot(self, item: OutboxItem, now: float) -> bool:
         """Return True for a first transmission whose retransmission would miss the slot.
 
-        A round cannot spare those that a dead replica would lose (journal/hedged-submissions.md).
+        A round cannot spare those that a dead replica would lose (journal/decisions/hedged-submissions.md).
         """
         if item.target_round is None or item.last_sent_time > -math.inf:
             return False

@@ -42,6 +42,9 @@ class Transport(Protocol):
     def has_reply(self) -> bool:
         """True if `receive_reply` has a result without reading from the network."""
 
+    def set_replicas(self, replicas: Sequence[ReplicaAddress]) -> None:
+        """Replace `routes` and `overhead`. The exchanges with the replicas that stay continue."""
+
     def start_threads(self) -> None:
         """Start the threads that the first `send_request` would otherwise start."""
 
@@ -66,13 +69,21 @@ class UdpTransport:
 
     def __init__(self, replicas: Sequence[ReplicaAddress], buffer_bytes: int | None = None) -> None:
         """`buffer_bytes` replaces the system's size of the sockets' buffers."""
-        self.overhead = UDP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else UDP_IPV4_OVERHEAD
         self.selector = selectors.DefaultSelector()
         self._buffer_bytes = buffer_bytes
-        self.routes = [Route(replica.host, replica.udp_port) for replica in replicas]
+        self._routes: dict[ReplicaAddress, Route] = {}
         self._sockets: dict[tuple[Route, socket.AddressFamily], socket.socket] = {}
         self._replies: deque[bytes | Undelivered] = deque()
         self._duplicate_bytes = 0
+        self.set_replicas(replicas)
+
+    def set_replicas(self, replicas: Sequence[ReplicaAddress]) -> None:
+        self.overhead = UDP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else UDP_IPV4_OVERHEAD
+        self._routes = {r: self._routes.get(r) or Route(r.host, r.udp_port) for r in replicas}
+        self.routes = [self._routes[replica] for replica in replicas]
+        for key in [key for key in self._sockets if key[0] not in self.routes]:
+            with self._sockets.pop(key) as udp_socket:
+                self.selector.unregister(udp_socket)
 
     @property
     def has_reply(self) -> bool:
@@ -146,12 +157,15 @@ class HttpTransport:
     def __init__(self, replicas: Sequence[ReplicaAddress]) -> None:
         from fleetgrad.agent.http_client import HttpClient  # asyncio would add 2 MB to an agent over UDP
 
-        self.overhead = HTTP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else HTTP_IPV4_OVERHEAD
-        self._replicas = replicas
-        self.routes = [Route(replica.host, replica.http_port) for replica in replicas]
+        self.set_replicas(replicas)
         self._replies: queue.SimpleQueue[bytes | Undelivered] = queue.SimpleQueue()
         self._retransmitted_sizes: queue.SimpleQueue[int] = queue.SimpleQueue()
         self._client = HttpClient()
+
+    def set_replicas(self, replicas: Sequence[ReplicaAddress]) -> None:
+        self.overhead = HTTP_IPV6_OVERHEAD if _may_use_ipv6(replicas) else HTTP_IPV4_OVERHEAD
+        self._replicas = replicas
+        self.routes = [Route(replica.host, replica.http_port) for replica in replicas]
 
     @property
     def has_reply(self) -> bool:
@@ -162,9 +176,10 @@ class HttpTransport:
 
     def send_request(self, transmission: Transmission) -> None:
         replica_index, datagram = transmission
-        endpoints = _choose_endpoints(self.routes[replica_index], datagram)
+        replica, route = self._replicas[replica_index], self.routes[replica_index]
+        endpoints = _choose_endpoints(route, datagram)
         for endpoint in endpoints:
-            self._client.start_task(self._run_exchange(*transmission, endpoint))
+            self._client.start_task(self._run_exchange(replica, route, datagram, endpoint))
         if len(endpoints) > 1:
             self._retransmitted_sizes.put(len(datagram) + sum(self.overhead))
 
@@ -180,11 +195,13 @@ class HttpTransport:
     def close(self) -> None:
         self._client.close()
 
-    async def _run_exchange(self, replica_index: int, datagram: bytes, endpoint: Endpoint) -> None:
-        route, nonce = self.routes[replica_index], read_own_nonce(datagram)
+    async def _run_exchange(
+        self, replica: ReplicaAddress, route: Route, datagram: bytes, endpoint: Endpoint
+    ) -> None:
+        nonce = read_own_nonce(datagram)
         start_time, replies = time.monotonic(), []
         try:
-            body = await self._client.post_request(self._replicas[replica_index], endpoint, datagram)
+            body = await self._client.post_request(replica, endpoint, datagram)
             replies = split_datagrams(body)
             route.record_reply(nonce, endpoint.address)
         except (OSError, http.client.HTTPException, DecodeError) as error:

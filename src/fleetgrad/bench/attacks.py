@@ -86,6 +86,7 @@ def _merge_runs(directory: Path, expected_runs: set[tuple[Setting, Run]]) -> dic
                 "variant": r.variant,
                 "attack": r.attack,
                 "min_retained_gain": min(r.retained_gains),
+                "min_oracle_share": min(r.oracle_shares, default=None),
             }
             for r in attacked
         ],

@@ -1,197 +1,263 @@
-"""A million enrolled controllers: steady load, the loss of the leader, and a reconnection storm."""
+"""Millions of devices against a live cluster: steady load, a failure, a stop and a reconnection storm."""
 
 import contextlib
+import ctypes
+import json
 import math
 import signal
+import sys
 import tempfile
 import time
-from itertools import pairwise
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
-from fleetgrad.bench.load_study.experiment import require_committed_versions, sum_cpu_seconds
 from fleetgrad.bench.load_study.gradients import PrecomputedTrainer
-from fleetgrad.bench.load_study.reconnection import read_client_timings
-from fleetgrad.config.scenario import Scenario, create_scenario
-from fleetgrad.coordinator.entries import Round, decode_entry
+from fleetgrad.bench.scale_study import observations
+from fleetgrad.bench.scale_study.agents import RecordingAgents
+from fleetgrad.bench.scale_study.devices import FleetSettings
+from fleetgrad.bench.scale_study.measurements import (
+    SESSION_FIELDS,
+    STOP_SECONDS,
+    Measurements,
+    compute_quantile,
+    summarize_stop,
+)
+from fleetgrad.bench.scale_study.population import DeviceKeys, enrol_population
+from fleetgrad.bench.scale_study.worker import GeneratorWorker
+from fleetgrad.config.scenario import MAX_HOURS, Scenario, create_scenario
+from fleetgrad.coordinator.entries import decode_entry
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.simulation.history.checker import check_history
-from fleetgrad.simulation.live import run_live_fleet
-from fleetgrad.simulation.progress import Progress
-from fleetgrad.simulation.workers import count_usable_cores
+from fleetgrad.simulation.live import adopt_cluster_job
+from fleetgrad.simulation.workers import CONTEXT, WorkerPool, count_usable_cores
 
-_SETTLING_SECONDS = 60.0
-_STORM_SECONDS = 90.0
-_MIN_STEADY_SECONDS = 90.0
-"""Three rounds, so that the leader is killed between two of them."""
-_RETRY_SECONDS = 15.0
-"""Later fetches are not counted: the storm takes their agents offline before they can retry."""
-_AGENTS_PER_WORKER = 8000
+_PERIOD_SECONDS = 10.0
+_SETTLING_ROUNDS = 2
+"""After the ramp, until the devices that connected last can reach their slots."""
+_DEVICES_PER_PROCESS = 500_000
+_CLIENT_TIMEOUT_SECONDS = 120.0
 
 
-class _Observer:
-    """Notes when the fleet started. Of a local cluster it also samples its load and kills the leader."""
+class _Load:
+    """The generator's processes, which run in periods. Each period prints one line of JSON to stderr."""
 
-    def __init__(self, cluster: LocalCluster | None, kill_seconds: float, is_failure_silent: bool) -> None:
-        self.start_unix_time = 0.0
-        self.max_replica_bytes = 0
-        self._cpu_samples: list[tuple[float, float]] = []
-        self.killed_replica: str | None = None
-        self._cluster, self._kill_seconds = cluster, kill_seconds
-        self._is_failure_silent = is_failure_silent
+    def __init__(self, pool: WorkerPool, time_scale: float, is_ended: Callable[[], bool]) -> None:
+        self._pool, self._time_scale, self._is_ended = pool, time_scale, is_ended
+        pool.wait_until_started()
+        self._start_time, self.start_unix_time = time.monotonic(), time.time()
+        self.call_workers("start_clock", self._start_time)
+        self.total = Measurements()
 
-    @property
-    def steady_core_count(self) -> float | None:
-        """The CPU seconds per second of all replicas together, before the leader is killed."""
-        if not self._cpu_samples:
-            return None
-        seconds, cpu_seconds = np.subtract(self._cpu_samples[-1], self._cpu_samples[0]).tolist()
-        return float(cpu_seconds / seconds)
+    def get_time(self) -> float:
+        return (time.monotonic() - self._start_time) * self._time_scale
 
-    def observe(self, progress: Progress) -> None:
-        self.start_unix_time = self.start_unix_time or time.time() - progress.fleet_seconds
-        if self._cluster is None:
-            return
-        for name in self._cluster.running_names:
-            resident_bytes = sum(
-                process.memory_info().rss for process in self._cluster.list_processes(name).values()
+    def call_workers(self, method_name: str, *arguments: Any) -> list[Any]:
+        self._pool.start_call(method_name, *arguments)
+        return self._pool.wait_for_results()
+
+    def run_phase(self, name: str, seconds: float) -> Measurements:
+        phase, end_time = Measurements(), self.get_time() + seconds
+        while (now := self.get_time()) < end_time and not self._is_ended():
+            period = Measurements().add_measurements(
+                self.call_workers("run_until", min(now + _PERIOD_SECONDS * self._time_scale, end_time))
             )
-            self.max_replica_bytes = max(self.max_replica_bytes, resident_bytes)
-        if self.killed_replica is None and progress.fleet_seconds >= _SETTLING_SECONDS:
-            self._cpu_samples.append((progress.fleet_seconds, sum(sum_cpu_seconds(self._cluster).values())))
-        if self.killed_replica is None and progress.fleet_seconds >= self._kill_seconds:
-            self.killed_replica = self._cluster.find_learner_leader()
-            if self.killed_replica is not None and self._is_failure_silent:
-                self._cluster.signal_replica(self.killed_replica, signal.SIGSTOP)
-            else:
-                self.kill_leader()
-
-    def kill_leader(self) -> None:
-        if self._cluster is not None and self.killed_replica in self._cluster.running_names:
-            self._cluster.kill_replicas(self.killed_replica)
+            phase.add_measurements([period])
+            line = {"phase": name, "unix_time": time.time(), **period.summarize_latencies(self._time_scale)}
+            line |= {"version": max(period.policy_digests, default=(None,))[0], **+period.counts}
+            line = {key: round(value, 3) if type(value) is float else value for key, value in line.items()}
+            print(json.dumps(line), file=sys.stderr, flush=True)
+        self.total.add_measurements([phase])
+        return phase
 
 
-def _create_scale_scenario(enrolled_count: int, online_count: int, steady_seconds: float) -> Scenario:
-    storm_seconds = _SETTLING_SECONDS + steady_seconds
-    return create_scenario(
+def _create_agent_scenario(agent_count: int, client: AdminClient) -> Scenario:
+    scenario = create_scenario(
         {
-            "hours": (storm_seconds + _STORM_SECONDS) / 3600,
-            "fleet.enrolled_count": enrolled_count,
-            "fleet.online_count": online_count,
+            "hours": MAX_HOURS,
+            "fleet.enrolled_count": 3 * agent_count,
+            "fleet.online_count": agent_count,
             "fleet.attack": "none",
             "fleet.adversary_fraction": 0,
-            "fleet.availability_model": "fleetgrad.bench.load_study.reconnection:ReplacedFleet",
-            "fleet.availability_options.storm_seconds": storm_seconds,
-            "fleet.link_options": "{min_delay_seconds=1e-4, max_delay_seconds=1e-4, loss_probability=0}",
+            "evaluation.episode_count": 1,
+            "evaluation.interval_rounds": 1000,
         }
     )
+    job = client.get_job().config
+    scenario = replace(scenario, environment=job.environment, policy=job.policy)
+    return adopt_cluster_job(scenario, client).scenario
 
 
-def _summarize_clients(history_directory: Path, steady_time: float, storm_time: float) -> dict[str, Any]:
-    timings = read_client_timings(history_directory)
-
-    def is_steady(sent_time: float) -> bool:
-        return steady_time <= sent_time < storm_time - _RETRY_SECONDS
-
-    fetch_seconds = [seconds for sent_time, seconds in timings.fetches if is_steady(sent_time)]
-    retried_seconds = [seconds for sent_time, seconds in timings.fetches_with_retries if is_steady(sent_time)]
-    storm_agents = [
-        agent for agent, sent_time in timings.first_request_times.items() if sent_time >= storm_time - 1
-    ]
-    served_times = [
-        timings.first_policy_times[agent] for agent in storm_agents if agent in timings.first_policy_times
-    ]
-    return {
-        "fetch_count": len(fetch_seconds),
-        "fetch_median_seconds": float(np.median(fetch_seconds)),
-        "fetch_p99_seconds": float(np.quantile(fetch_seconds, 0.99)),
-        "unserved_fetch_count": sum(map(is_steady, timings.unserved_fetch_times)),
-        "fetch_p99_seconds_with_retries": float(np.quantile(retried_seconds, 0.99, method="higher")),
-        "storm_agent_count": len(storm_agents),
-        "storm_unserved_count": len(storm_agents) - len(served_times),
-        "storm_served_seconds": max(served_times, default=math.inf) - storm_time,
-    }
+def _fail_leader(cluster: LocalCluster, is_silent: bool, stack: contextlib.ExitStack) -> str:
+    name = cluster.find_learner_leader() or cluster.find_etcd_leader()
+    if is_silent:
+        cluster.signal_replica(name, signal.SIGSTOP)
+        stack.callback(cluster.kill_replicas, name)
+    else:
+        cluster.kill_replicas(name)
+    return name
 
 
-def _summarize_rounds(
-    client: AdminClient, first_index: int, start_time: float, end_time: float
-) -> dict[str, Any]:
-    entries = map(decode_entry, client.read_entries(first_index))
-    timed_rounds = [(entry.unix_time, entry.body) for entry in entries if isinstance(entry.body, Round)]
-    rounds = [
-        (unix_time - previous_time - previous.next_close_seconds, body)
-        for (previous_time, previous), (unix_time, body) in pairwise(timed_rounds)
-        if start_time <= unix_time <= end_time
-    ]
-    require_committed_versions([body for _, body in rounds])
-    return {
-        "round_count": len(rounds),
-        "committed_versions": sum(body.step is not None for _, body in rounds),
-        "max_close_to_entry_seconds": max((delay for delay, _ in rounds), default=math.inf),
-        "submissions_per_second": sum(body.row_count for _, body in rounds if body.step)
-        / (end_time - start_time),
+def _summarize_storm(storm: Measurements, device_count: int, time_scale: float) -> dict[str, Any]:
+    unserved_count = device_count - len(storm.connection_seconds)
+    storm.connection_seconds.extend([math.inf] * unserved_count)
+    seconds = [compute_quantile(storm.connection_seconds, share, time_scale) for share in (0.5, 0.99, 1)]
+    names = "storm_median_seconds", "storm_p99_seconds", "storm_served_seconds"
+    return {"storm_agent_count": device_count, "storm_unserved_count": unserved_count} | {
+        name: None if value == math.inf else value for name, value in zip(names, seconds, strict=True)
     }
 
 
 def run_scale_benchmark(
     enrolled: int = 1_000_000,
     online: int = 150_000,
+    agents: int = 3000,
+    ramp_seconds: float = 120.0,
     steady_seconds: float = 210.0,
+    failure_seconds: float = STOP_SECONDS + 60,
+    storm_seconds: float = 90.0,
     replicas: int = 5,
     gateway_workers: int = 2,
-    directory: Path | None = None,
     silent_failure: bool = False,
+    target_round_size: int = 250,
+    directory: Path | None = None,
+    history: Path | None = None,
+    processes: int | None = None,
+    shard_index: int = 0,
+    shard_count: int = 1,
+    enrol_only: bool = False,
 ) -> dict[str, Any]:
-    """Run real agents with precomputed gradients in real time, on links without delay.
+    """Run `online` generated devices with uneven traffic, and `agents` real ones whose history is checked.
+
+    The phases are a ramp, steady load, the leader's failure with a stop of the fleet, and a storm in which
+    other devices replace all online ones. A duration of 0 omits a phase. SIGTERM ends the run with a report.
+    With `silent_failure` the leader is frozen instead of killed.
 
     The cluster is local, unless `directory` names a running one that was created with
-    `--set fleet.online_count=ONLINE` and a large enough `fleet.enrolled_count`. Killing its leader and
-    measuring its memory are then up to you. With `silent_failure` the leader is frozen instead, so that
-    no ICMP error tells its agents, as after a power loss.
+    `--set fleet.enrolled_count=ENROLLED --set fleet.online_count=ONLINE`. Failures are then up to you.
+    To split the load over `shard_count` machines, run it once with `enrol_only`, and then on each machine
+    with its `shard_index`. Each reports its share of the devices, and shard 0 sends the stop.
+    `history` keeps the real agents' history for `fleetgrad check`.
     """
-    if steady_seconds < _MIN_STEADY_SECONDS:
-        raise InputError(f"steady_seconds={steady_seconds} is below the minimum of {_MIN_STEADY_SECONDS}")
-    if enrolled < 2 * online:
-        raise InputError(f"enrolled={enrolled} is below twice online={online}, which the storm needs")
-    scenario = _create_scale_scenario(enrolled, online, steady_seconds)
+    if not 0 <= shard_index < shard_count <= online or (shard_count > 1 and directory is None):
+        raise InputError(f"{shard_index=} must be below {shard_count=}, and several shards need a directory")
+    if enrolled < (2 if storm_seconds else 1) * online:
+        raise InputError(f"{enrolled=} is below {online=}, or below twice that, which the storm needs")
+    if min(ramp_seconds, steady_seconds, failure_seconds, storm_seconds) < 0:
+        raise InputError(f"{ramp_seconds=}, {steady_seconds=}, {failure_seconds=} or {storm_seconds=} is < 0")
+    if agents < shard_count or (processes is not None and processes < 1):
+        raise InputError(f"{agents=} and {processes=} must be at least 1 for each shard")
     with tempfile.TemporaryDirectory(prefix="fleetgrad-") as temporary, contextlib.ExitStack() as stack:
-        history_directory, cluster = Path(temporary) / "history", None
+        history, cluster = history or Path(temporary) / "history", None
         if directory is None:
+            settings = {"fleet.enrolled_count": enrolled, "fleet.online_count": online}
+            job = create_scenario(settings | {"coordinator.target_round_size": target_round_size}).job
             directory = Path(temporary) / "cluster"
             cluster = LocalCluster(
-                directory, scenario.job, replica_count=replicas, gateway_worker_count=gateway_workers
+                directory, job, replica_count=replicas, gateway_worker_count=gateway_workers
             )
             stack.enter_context(cluster)
-        client = AdminClient(directory)
-        observer = _Observer(cluster, _SETTLING_SECONDS + steady_seconds / 2, silent_failure)
-        stack.callback(observer.kill_leader)
-        first_index = client.get_head_index() + 1
-        result = run_live_fleet(
-            scenario,
-            directory,
-            worker_count=min(math.ceil(online / _AGENTS_PER_WORKER), count_usable_cores()),
-            history_directory=history_directory,
-            trainer_type=PrecomputedTrainer,
-            report_progress=observer.observe,
+        client = AdminClient(directory, _CLIENT_TIMEOUT_SECONDS, confirms_writes=False)
+        keys, result = DeviceKeys.derive_for_cluster(client), dict[str, Any]()
+        if shard_count == 1 or enrol_only:
+            result["enrolments_per_second"] = enrol_population(client, keys, enrolled, count_usable_cores())
+        if enrol_only:
+            return result
+        if shard_index == 0:
+            client.set_rollout(1.0)
+            client.set_rollout(0.5, {"region": "r3"})
+
+        scenario = _create_agent_scenario(agents, client)
+        trainer, config = PrecomputedTrainer(scenario), scenario.coordinator
+        fleet_settings = FleetSettings(
+            keys,
+            trainer.basis.spec,
+            trainer.create_payloads(np.random.default_rng(shard_index)),
+            len(client.replicas),
+            config.round_seconds,
+            config.time_scale,
+            client.get_status().version,
+            first_counter=int(time.time()),
         )
-        observer.kill_leader()
-        archive_paths = [config.archive_path for config in cluster.configs.values()] if cluster else []
-        if violation_count := check_history([history_directory], archive_paths).violation_count:
-            raise FleetgradError(f"the clients' history has violation_count={violation_count}")
-        steady_time = observer.start_unix_time + _SETTLING_SECONDS
-        storm_time = steady_time + steady_seconds
-        storm_rounds = _summarize_rounds(client, first_index, storm_time, storm_time + _STORM_SECONDS)
-        return {
-            **_summarize_clients(history_directory, steady_time, storm_time),
-            **_summarize_rounds(client, first_index, steady_time, storm_time),
-            **{f"storm_{name}": value for name, value in storm_rounds.items()},
-            "request_count": result.report.request_count,
-            "mean_bytes_per_online_hour": result.report.mean_bytes_per_online_hour,
-            "killed_replica": observer.killed_replica,
-            "steady_core_count": observer.steady_core_count,
-            "max_replica_resident_bytes": observer.max_replica_bytes or None,
+        indexes, online_indexes = (range(shard_index, count, shard_count) for count in (enrolled, online))
+        step = processes or min(math.ceil(len(online_indexes) / _DEVICES_PER_PROCESS), count_usable_cores())
+        shared_arguments = fleet_settings, client.list_agent_addresses()
+        argument_lists = [
+            (*shared_arguments, indexes[offset::step], len(online_indexes[offset::step]), storm_seconds > 0)
+            for offset in range(step)
+        ]
+        pool = stack.enter_context(WorkerPool(GeneratorWorker, argument_lists))
+        has_started, must_end = CONTEXT.RawValue(ctypes.c_bool), CONTEXT.RawValue(ctypes.c_bool)
+        agent_pool = stack.enter_context(WorkerPool(RecordingAgents, [(has_started, must_end)]))
+        agent_pool.start_call("run_agents", scenario, directory, history, shard_index, shard_count)
+        while not has_started.value:
+            agent_pool.raise_if_failed()
+            time.sleep(0.1)
+        first_index = client.get_head_index() + 1
+        load = _Load(pool, config.time_scale, lambda: must_end.value)
+        handler = signal.signal(signal.SIGTERM, lambda *_: setattr(must_end, "value", True))
+        stack.callback(signal.signal, signal.SIGTERM, handler)
+        executor = stack.enter_context(ThreadPoolExecutor(1))
+
+        load.call_workers("connect_next_group", 0.0, ramp_seconds)
+        load.run_phase("ramp", ramp_seconds + _SETTLING_ROUNDS * config.round_seconds)
+        steady_unix_time = time.time()
+        resources = [observations.sample_resources(cluster)] if cluster else []
+        queries = executor.submit(observations.measure_queries, directory) if shard_index == 0 else None
+        result |= load.run_phase("steady", steady_seconds).summarize_latencies(config.time_scale)
+        failure_unix_time, stop_command = time.time(), None
+        if cluster:
+            resources.append(observations.sample_resources(cluster))
+            milliseconds = 1000 * (failure_unix_time - steady_unix_time)
+            core_counts = {k: v / milliseconds for k, v in (resources[1][0] - resources[0][0]).items()}
+            result |= {"steady_core_count": sum(core_counts.values()), "steady_core_counts": core_counts}
+            result["max_replica_resident_bytes"] = resources[1][1]
+        if failure_seconds and not must_end.value:
+            if cluster:
+                result["killed_replica"] = executor.submit(_fail_leader, cluster, silent_failure, stack)
+            failure = load.run_phase("failure", failure_seconds / 10)
+            if shard_index == 0:
+                stop_command = executor.submit(observations.measure_command, directory, "rollout set 0")
+            failure.add_measurements([load.run_phase("stop", failure_seconds * 9 / 10)])
+            result |= {f"failure_{k}": v for k, v in failure.summarize_latencies(config.time_scale).items()}
+        storm_unix_time = time.time()
+        sessions = np.concatenate(load.call_workers("end_sessions")).reshape(-1, len(SESSION_FIELDS))
+        if storm_seconds and not must_end.value:
+            load.call_workers("connect_next_group", load.get_time(), 0.0)
+            storm = load.run_phase("storm", storm_seconds)
+            result |= _summarize_storm(storm, len(online_indexes), config.time_scale)
+        end_unix_time, must_end.value = time.time(), True
+        [agent_report] = agent_pool.wait_for_results()
+
+        entries = list(map(decode_entry, client.read_entries(first_index)))
+        for prefix, start, end in (
+            ("", steady_unix_time, failure_unix_time),
+            ("failure_", failure_unix_time, storm_unix_time),
+            ("storm_", storm_unix_time, end_unix_time),
+        ):
+            rounds = observations.list_timed_rounds(entries, start, end, config.time_scale)
+            summary = observations.summarize_rounds(rounds, end - start)
+            if prefix != "storm_":  # its devices replace those that would learn the outcomes
+                summary |= load.total.summarize_missed_slots(b.round_index for _, b in rounds if b.step)
+            result |= {prefix + key: value for key, value in summary.items() if rounds or not prefix}
+        if stop_unix_time := observations.find_stop_unix_time(entries):
+            result |= summarize_stop(sessions, (stop_unix_time - load.start_unix_time) * config.time_scale)
+        archive_paths = [replica.archive_path for replica in cluster.configs.values()] if cluster else []
+        violation_count = check_history([history], archive_paths).violation_count
+        result |= {
+            "killed_replica": result["killed_replica"].result() if "killed_replica" in result else None,
+            "command_seconds": queries and queries.result(),
+            "stop_command_seconds": stop_command and stop_command.result(),
+            "request_count": load.total.counts["sent"] + agent_report.request_count,
+            "mean_bytes_per_online_hour": agent_report.mean_bytes_per_online_hour,
+            "counts": dict(sorted((+load.total.counts).items())),
         }
+        if (wrong_reply_count := load.total.count_wrong_replies()) or violation_count:
+            raise FleetgradError(f"the clients saw {violation_count=} and {wrong_reply_count=}: {result}")
+        return result

@@ -1,9 +1,11 @@
 """Options shared by the commands that create and administer a cluster."""
 
+import contextlib
 import functools
 import inspect
+import sys
 import unicodedata
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -32,6 +34,27 @@ ReplicasOption = Annotated[int | None, typer.Option(help="3 or 5. Default: 3, or
 GatewayWorkersOption = Annotated[int | None, typer.Option(help="Gateway processes per replica. Default: 1.")]
 
 
+@contextlib.contextmanager
+def confirm_changes(directory: Path) -> Iterator[AdminClient]:
+    """Yield the client of a command that writes. The block ends once the repository holds the log.
+
+    That includes the entries that a command which changes nothing has read. The command prints its result
+    within the block, so that an unreachable repository delays neither the change nor its report.
+    """
+    client = AdminClient(directory, confirms_writes=False)
+    yield client
+    sys.stdout.flush()
+    client.confirm_log()
+
+
+def print_recovery_key_note(path: Path, url: str) -> None:
+    typer.echo(
+        f"note: keep {path} offline. A restore needs only that key and repository={url}, "
+        "and is impossible without the key",
+        err=True,
+    )
+
+
 def _parse_address_options(
     replicas: ReplicasOption = None,
     hosts: Annotated[
@@ -45,15 +68,20 @@ def _parse_address_options(
     return plan_addresses(split_hosts(hosts), replicas, base_port, gateway_workers)
 
 
-def add_address_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Replace the first parameter of `command` with the options that choose a new cluster's addresses."""
+def add_address_options(command: Callable[..., None], has_default: bool = True) -> Callable[..., None]:
+    """Replace the first parameter of `command` with the options that choose a new cluster's addresses.
+
+    Unless `has_default`, `command` gets no addresses if none of the options is given.
+    """
     address_parameters = inspect.signature(_parse_address_options).parameters
     _, *own_parameters = inspect.signature(command).parameters.values()
     parameters = [*own_parameters, *address_parameters.values()]
 
     @functools.wraps(command)
     def run_command(**options: Any) -> None:
-        command(_parse_address_options(*map(options.pop, address_parameters)), **options)
+        values = [options.pop(name) for name in address_parameters]
+        is_chosen = has_default or any(value is not None for value in values)
+        command(_parse_address_options(*values) if is_chosen else [], **options)
 
     vars(run_command)["__signature__"] = inspect.Signature(parameters)
     run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}
@@ -80,6 +108,6 @@ def parse_labels(texts: list[str] | None, client: AdminClient) -> dict[str, str]
     labels: dict[str, str] = {}
     for key, value in parse_assignments(texts).items():
         label, normalized_label = (key, value), (normalize_name(key), unicodedata.normalize("NFC", value))
-        is_exact = label == normalized_label or any(client.iterate_devices({key: value}, page_size=1))
+        is_exact = label == normalized_label or client.has_labelled_device({key: value})
         _add_assignment(labels, *(label if is_exact else normalized_label))
     return labels

@@ -14,9 +14,11 @@ from fleetgrad.cli.admin_options import (
     DirectoryOption,
     LimitOption,
     ReasonOption,
+    confirm_changes,
     parse_labels,
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
+from fleetgrad.config.switches import refuse_switch_columns
 from fleetgrad.deployment.enrolment import (
     enrol_from_file,
     parse_public_key,
@@ -42,7 +44,7 @@ OutputOption = Annotated[
     Path | None, typer.Option(help="Generate keys, and write one provisioning file per device here.")
 ]
 # Off by default because a replaced key may have leaked. Turn it on to undo a mistaken rotation
-# (journal/keys-and-targets.md).
+# (journal/decisions/keys-and-targets.md).
 ReuseKeysOption = Annotated[bool, typer.Option("--reuse-keys", help="Accept keys that a rotation replaced.")]
 
 
@@ -55,13 +57,13 @@ def enrol_devices(
     ] = False,
     reuses_keys: ReuseKeysOption = False,
     # Off by default because the devices would follow a policy that simulated agents train. Turn it on to
-    # test real firmware among a simulated fleet (journal/keys-and-targets.md).
+    # test real firmware among a simulated fleet (journal/decisions/keys-and-targets.md).
     allows_simulated_devices: Annotated[
         bool,
         typer.Option("--allow-simulated-devices", help="Enrol although the cluster has a simulated fleet."),
     ] = False,
     # Off by default because a repeated enrolment would generate keys that the devices lack. Turn it on for
-    # devices that were never enrolled (journal/keys-and-targets.md).
+    # devices that were never enrolled (journal/decisions/keys-and-targets.md).
     has_new_devices: Annotated[
         bool, typer.Option("--new-devices", help="Generate keys although a restore may have lost enrolments.")
     ] = False,
@@ -71,16 +73,17 @@ def enrol_devices(
     """Add devices and update their labels. Repeating the command changes nothing."""
     gc.disable()  # collections would double the time to read a large file, which creates no cycles
     try:
-        report = enrol_from_file(
-            AdminClient(directory),
-            file,
-            output_directory,
-            replaces_keys=replace_keys,
-            reuses_keys=reuses_keys,
-            allows_mixed_fleet=allows_simulated_devices,
-            has_new_devices=has_new_devices,
-        )
-        print_result(report, as_json)
+        with confirm_changes(directory) as client:
+            report = enrol_from_file(
+                client,
+                file,
+                output_directory,
+                replaces_keys=replace_keys,
+                reuses_keys=reuses_keys,
+                allows_mixed_fleet=allows_simulated_devices,
+                has_new_devices=has_new_devices,
+            )
+            print_result(report, as_json)
     finally:
         gc.enable()
 
@@ -158,7 +161,9 @@ def _select_devices(
     if label:
         devices = {device.name: device for device in client.iterate_devices(parse_labels(label, client))}
     else:
-        names = read_device_table(client, file).columns["name"] if file else names or []
+        if table := file and read_device_table(client, file):
+            refuse_switch_columns(table, is_selection=True)
+        names = table.columns["name"] if table else names or []
         devices = client.find_devices(names)
         if unknown_names := set(names).difference(devices):
             raise InputError(f"name={min(unknown_names)!r} is not enrolled; nothing was changed")
@@ -177,13 +182,13 @@ def quarantine_devices(
     as_json: JsonOption = False,
 ) -> None:
     """Refuse the submissions of devices until they are released. They still get every policy."""
-    client = AdminClient(directory)
-    devices = _select_devices(client, names, label, file)
-    client.set_quarantine([device.name for device in devices], is_release=False, reason=reason)
-    old_count = sum(device.is_quarantined for device in devices)
-    print_result(
-        {"quarantined_count": len(devices) - old_count, "already_quarantined_count": old_count}, as_json
-    )
+    with confirm_changes(directory) as client:
+        devices = _select_devices(client, names, label, file)
+        client.set_quarantine([device.name for device in devices], is_release=False, reason=reason)
+        old_count = sum(device.is_quarantined for device in devices)
+        print_result(
+            {"quarantined_count": len(devices) - old_count, "already_quarantined_count": old_count}, as_json
+        )
 
 
 @application.command("release")
@@ -196,13 +201,15 @@ def release_devices(
     as_json: JsonOption = False,
 ) -> None:
     """End the quarantine of devices. A revoked device stays revoked."""
-    client = AdminClient(directory)
-    read_index, devices = client.get_read_index(), _select_devices(client, names, label, file)
-    # Every device is named, so that repeating an interrupted command leaves its receipt.
-    client.set_quarantine([d.name for d in devices], is_release=True, reason=reason, read_index=read_index)
-    released_count = sum(device.is_quarantined for device in devices)
-    counts = {"released_count": released_count, "not_quarantined_count": len(devices) - released_count}
-    print_result(counts | {"still_revoked_count": sum(device.is_revoked for device in devices)}, as_json)
+    with confirm_changes(directory) as client:
+        read_index, devices = client.get_read_index(), _select_devices(client, names, label, file)
+        # Every device is named, so that repeating an interrupted command confirms its change.
+        client.set_quarantine(
+            [d.name for d in devices], is_release=True, reason=reason, read_index=read_index
+        )
+        released_count = sum(device.is_quarantined for device in devices)
+        counts = {"released_count": released_count, "not_quarantined_count": len(devices) - released_count}
+        print_result(counts | {"still_revoked_count": sum(device.is_revoked for device in devices)}, as_json)
 
 
 @application.command("revoke")
@@ -215,11 +222,11 @@ def revoke_devices(
     as_json: JsonOption = False,
 ) -> None:
     """Revoke devices permanently. Their pending submissions are never applied."""
-    client = AdminClient(directory)
-    devices = _select_devices(client, names, label, file)
-    client.revoke_devices([device.name for device in devices], reason)
-    old_count = sum(device.is_revoked for device in devices)
-    print_result({"revoked_count": len(devices) - old_count, "already_revoked_count": old_count}, as_json)
+    with confirm_changes(directory) as client:
+        devices = _select_devices(client, names, label, file)
+        client.revoke_devices([device.name for device in devices], reason)
+        old_count = sum(device.is_revoked for device in devices)
+        print_result({"revoked_count": len(devices) - old_count, "already_revoked_count": old_count}, as_json)
 
 
 @application.command("rotate-key")
@@ -232,12 +239,12 @@ def rotate_key(
     as_json: JsonOption = False,
 ) -> None:
     """Replace a device's key. The old key stops working at once; labels and history stay."""
-    if (public_key is None) == (output_directory is None):
-        raise InputError("pass exactly one of --public-key and --output-directory")
+    if public_key is None and output_directory is None:
+        raise InputError("pass --public-key, --output-directory or both")
     try:
-        key_source = output_directory or parse_public_key(public_key or "")
+        own_public_key = None if public_key is None else parse_public_key(public_key)
     except ValueError as error:
         raise InputError(f"--public-key={public_key!r}: {error}") from error
-    client = AdminClient(directory)
-    rotate_device_key(client, name, key_source, reuses_keys)
-    print_result(client.get_device(name), as_json)
+    with confirm_changes(directory) as client:
+        rotate_device_key(client, name, output_directory, own_public_key, reuses_keys)
+        print_result(client.get_device(name), as_json)

@@ -1,5 +1,7 @@
 """`fleetgrad backup`: create and restore backups."""
 
+import os
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -9,8 +11,14 @@ import typer
 from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption, add_address_options
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.replica import ReplicaEndpoints
+from fleetgrad.coordinator.entries import RestoreKind
 from fleetgrad.deployment import backup
+from fleetgrad.errors import InputError
+from fleetgrad.repository.keys import read_recovery_key
+from fleetgrad.repository.objects import DESCRIPTOR_KEY
+from fleetgrad.repository.stores import is_url, open_store
 from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.tls import SERVER_KEY_FILE
 
 application = create_application("Create and restore backups.")
 
@@ -25,62 +33,88 @@ def create_backup(
 ) -> None:
     """Back up a running cluster. An existing backup of it is extended with the new entries only."""
     print_result(backup.create_backup(AdminClient(directory), backup_directory), as_json)
+    if not (backup_directory / SERVER_KEY_FILE).exists():
+        typer.echo("note: the backup's server key is sealed, so a restore needs --recovery-key", err=True)
+
+
+def _is_repository(source: str, has_recovery_key: bool) -> bool:
+    if is_url(source) or os.path.exists(Path(source, DESCRIPTOR_KEY)):
+        return True
+    return has_recovery_key and not os.path.exists(Path(source, backup.ARCHIVE_FILE))
 
 
 @application.command("restore")
-@add_address_options
+@partial(add_address_options, has_default=False)
 def restore_backup(
     addresses: list[ReplicaEndpoints],
-    backup_directory: BackupArgument,
+    source: Annotated[str, typer.Argument(help="A repository's URL, or a backup directory.")],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
-    # Off by default because every device must then be provisioned again. It makes a leaked server key
-    # worthless; turn it on after a leak (journal/server-key.md).
+    recovery_key_path: Annotated[
+        Path | None, typer.Option("--recovery-key", help="The repository's `recovery.key` file.")
+    ] = None,
+    # Neither of these is the default, because a takeover ends the old cluster and a test serves no device
+    # (journal/decisions/restore-from-the-repository.md).
+    takes_over: Annotated[
+        bool, typer.Option("--take-over", help="Fence the old cluster, and continue its repository.")
+    ] = False,
+    is_test: Annotated[
+        bool,
+        typer.Option("--allow-running-original", help="Only read, and make a cluster that devices reject."),
+    ] = False,
+    # Off by default because no device has contact until `keys replace`. It needs no intact copy of the key;
+    # turn it on if that is lost, or a replica was compromised (journal/decisions/offline-root-key.md).
     replaces_server_key: Annotated[
         bool,
-        typer.Option("--replace-server-key", help="After a leak. Every device needs the new public key."),
+        typer.Option("--replace-server-key", help="Start with a new key. Then run `keys replace`."),
     ] = False,
     receipts_directories: Annotated[
         list[Path] | None,
-        typer.Option("--receipts", help="An `administrator` directory that has enrolled or revoked devices."),
+        typer.Option("--receipts", help="An `administrator` directory of a release before 0.8.0."),
     ] = None,
-    # Off by default because devices would accept both clusters. Turn it on to test a backup at addresses
-    # that no device uses (journal/keys-and-targets.md).
-    allows_running_original: Annotated[
-        bool, typer.Option("--allow-running-original", help="Test a backup while its cluster runs.")
-    ] = False,
-    # Off by default because the restore then undoes confirmed changes. Turn it on if the failed receipts
-    # cannot be repaired, and repeat their changes (journal/operator-6-revocation-without-enrolment.md).
-    skips_failed_receipts: Annotated[
-        bool,
-        typer.Option("--skip-failed-receipts", help="Only list the receipts that cannot be read or applied."),
-    ] = False,
+    new_repository_url: Annotated[
+        str | None, typer.Option("--repository", help="The new cluster's repository, without --take-over.")
+    ] = None,
+    min_version: Annotated[
+        int, typer.Option(min=0, max=2**53, help="A version of another cluster that devices have seen.")
+    ] = 0,
     trusted_environment_name: Annotated[
         str | None,
         typer.Option("--trust-environment", help="An updated environment.name that may get a replaced key."),
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Write a new cluster directory that continues a backup. Devices keep their keys."""
+    """Write a new cluster directory that continues a repository or a backup. Devices keep their keys.
+
+    With --take-over, the addresses default to those of the old cluster.
+    """
     from fleetgrad.deployment import restore  # imports SciPy, which a backup does not need
 
-    report = restore.restore_backup(
-        backup_directory,
-        directory,
-        addresses,
-        replaces_server_key=replaces_server_key,
-        receipts_directories=receipts_directories or (),
-        allows_running_original=allows_running_original,
-        skips_failed_receipts=skips_failed_receipts,
-        trusted_environment_name=trusted_environment_name,
+    if takes_over and is_test:
+        raise InputError("--take-over fences the original cluster, so it excludes --allow-running-original")
+    request = restore.RestoreRequest(
+        directory.absolute(),
+        RestoreKind.TAKEOVER if takes_over else RestoreKind.TEST if is_test else RestoreKind.COPY,
+        tuple(addresses),
+        replaces_server_key,
+        trusted_environment_name,
+        new_repository_url,
+        min_version,
     )
-    scope = "that have no receipt among those read" if report.receipt_count else "(no receipts were found)"
-    warning = (
-        "no device acts on the policy until `fleetgrad rollout set`; rollbacks, exclusions, quarantines, "
-        f"enrolments, key rotations and revocations after {report.backup_time} {scope} are undone; "
-        "restore again with --receipts for each `administrator` directory that made them, or repeat them; "
-        "also repeat each later `training pause`, `configure` and `update`, which have no receipts"
-    )
-    print_result(
-        {"directory": str(directory.absolute()), **msgspec.structs.asdict(report), "warning": warning},
-        as_json,
-    )
+    if not _is_repository(source, recovery_key_path is not None):
+        recovery_key = read_recovery_key(recovery_key_path) if recovery_key_path else None
+        report = restore.restore_backup(Path(source), request, receipts_directories or (), recovery_key)
+    elif recovery_key_path is None:
+        raise InputError(
+            "a restore from a repository needs --recovery-key, and --take-over or --allow-running-original"
+        )
+    elif receipts_directories:
+        raise InputError("a repository has every confirmed change; omit --receipts")
+    else:
+        report = restore.restore_repository(open_store(source), read_recovery_key(recovery_key_path), request)
+    document = msgspec.to_builtins(report)
+    if not as_json:
+        document["unapplied_changes"] = [
+            {"time": c.time, "change": c.description} for c in report.unapplied_changes
+        ]
+        document = {name: value for name, value in document.items() if value != []}
+    print_result(document, as_json)

@@ -22,7 +22,7 @@ def check_promises(
         typer.Option(
             "--archive",
             help="A replica's archive, read after the history ended. Repeat it for each replica. "
-            "Without one, the checks of durability, manifests and pauses cover nothing.",
+            "Without one, the checks of durability, manifests, pauses and traffic cover nothing.",
         ),
     ] = None,
     max_clock_skew_seconds: Annotated[

@@ -1,8 +1,10 @@
-"""`fleetgrad cluster`: create, start, inspect and stop a cluster.
+"""`fleetgrad cluster`: create, start, inspect, resize and stop a cluster.
 
 Each command imports what it needs: SciPy and aiohttp would add most of a second to `status`.
 """
 
+import contextlib
+import os
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -14,17 +16,21 @@ from fleetgrad.cli.admin_options import (
     GatewayWorkersOption,
     ReplicasOption,
     add_address_options,
+    print_recovery_key_note,
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.replica import (
     DEFAULT_ELECTION_TIMEOUT_MS,
+    DEFAULT_RETENTION_DAYS,
     ClusterLayout,
     ReplicaEndpoints,
+    ReplicaPhase,
+    is_loopback_host,
     load_administrator_config,
     load_replica_config,
 )
 from fleetgrad.deployment.addresses import plan_addresses
-from fleetgrad.errors import InputError
+from fleetgrad.errors import FleetgradError, InputError
 
 OverridesOption = Annotated[
     list[str] | None,
@@ -35,8 +41,16 @@ OverridesOption = Annotated[
 ScenarioOption = Annotated[
     Path | None, typer.Option(help="The scenario whose job the cluster trains. Default: the default job.")
 ]
+RepositoryOption = Annotated[
+    str | None,
+    typer.Option(
+        "--repository",
+        metavar="URL",
+        help="Gets the whole log: an empty directory, or s3://BUCKET/PREFIX. Default: DIRECTORY-repository.",
+    ),
+]
 
-application = create_application("Create, start, inspect and stop a cluster.")
+application = create_application("Create, start, inspect, resize and stop a cluster.")
 
 
 def _describe_cluster(layout: ClusterLayout) -> dict[str, Any]:
@@ -66,20 +80,65 @@ def initialize_cluster(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     scenario: ScenarioOption = None,
     overrides: OverridesOption = None,
+    repository_url: RepositoryOption = None,
     election_timeout_ms: Annotated[
         int, typer.Option(min=100, max=50_000, help="etcd's. At least five round trips between replicas.")
     ] = DEFAULT_ELECTION_TIMEOUT_MS,
+    retention_days: Annotated[
+        float, typer.Option(min=0, max=1e9, help="Replicas leave older rounds to the repository.")
+    ] = DEFAULT_RETENTION_DAYS,
+    trusts_directory_repository: Annotated[
+        bool, typer.Option("--trust-directory-repository", help="Do so even if it is a directory.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Write a directory for each replica, one for the administrator, and the controllers' endpoints."""
     from fleetgrad.config.scenario import load_scenario
-    from fleetgrad.deployment.creation import create_cluster
+    from fleetgrad.deployment.creation import create_cluster, read_repository_url
     from fleetgrad.learning.margin import check_job_margin
+    from fleetgrad.repository.stores import is_directory_url
 
     job = load_scenario(scenario, overrides or ()).job
     check_job_margin(job)
-    layout = create_cluster(directory, job, addresses, election_timeout_ms=election_timeout_ms)
-    print_result(_describe_cluster(layout), as_json)
+    layout = create_cluster(
+        directory,
+        job,
+        addresses,
+        election_timeout_ms=election_timeout_ms,
+        repository_url=repository_url,
+        replica_settings={
+            "retention_days": retention_days,
+            "trusts_directory_repository": trusts_directory_repository,
+        },
+    )
+    url = read_repository_url(layout)
+    print_result(
+        {**_describe_cluster(layout), "repository": url, "recovery_key": str(layout.recovery_key_path)},
+        as_json,
+    )
+    print_recovery_key_note(layout.recovery_key_path, url)
+    if is_directory_url(url) and not all(is_loopback_host(address.host) for address in addresses):
+        typer.echo(
+            f"warning: no change is confirmed unless the replicas' hosts share the directory {url}. Mount it "
+            "there, but never copy it; or create the cluster again with --repository s3://BUCKET/PREFIX",
+            err=True,
+        )
+
+
+def _wait_for_repository(layout: ClusterLayout) -> tuple[str, str]:
+    """Return its URL, and why it cannot confirm changes, or an empty string."""
+    from fleetgrad.server.admin_client import AccessDeniedError, AdminClient
+
+    client = AdminClient(layout.directory, timeout_seconds=0)
+    with contextlib.suppress(FleetgradError):
+        client.confirm_log()
+    try:
+        status = client.get_status(requires_quorum=False).repository
+    except AccessDeniedError as error:  # a revoked certificate must not stop the replicas
+        return "", str(error)
+    if status is None:
+        return "", "a replica runs a release without a repository; run `fleetgrad cluster down` and `up`"
+    return status.url, status.detail and f"the repository's state is {status.state}: {status.detail}"
 
 
 @application.command("up")
@@ -89,6 +148,7 @@ def start_cluster(
     overrides: OverridesOption = None,
     replicas: ReplicasOption = None,
     gateway_workers: GatewayWorkersOption = None,
+    repository_url: RepositoryOption = None,
     timeout_seconds: Annotated[float, typer.Option(min=0, help="How long to wait for readiness.")] = 120.0,
     as_json: JsonOption = False,
 ) -> None:
@@ -97,19 +157,28 @@ def start_cluster(
 
     from fleetgrad.config.scenario import find_inherited_settings, load_scenario
     from fleetgrad.deployment import launcher
-    from fleetgrad.deployment.creation import check_existing_cluster, create_cluster
+    from fleetgrad.deployment.creation import (
+        check_existing_cluster,
+        check_existing_repository,
+        create_cluster,
+    )
     from fleetgrad.learning.margin import check_job_margin
+    from fleetgrad.server.repository_setup import FIRST_REPOSITORY_VARIABLE
     from fleetgrad.storage.etcd_binary import find_etcd_binary
 
     layout = ClusterLayout(directory.absolute())
     job = load_scenario(scenario, overrides or ()).job
+    had_recovery_key = layout.recovery_key_path.exists()
     if layout.administrator_config_path.exists():
         inherited_settings = find_inherited_settings(scenario, overrides or ())
         requested_job = job if scenario or overrides else None
         check_existing_cluster(layout, requested_job, replicas, gateway_workers, inherited_settings)
+        if repository_url is not None:
+            os.environ[FIRST_REPOSITORY_VARIABLE] = check_existing_repository(layout, repository_url)
     else:
         check_job_margin(job)
-        create_cluster(directory, job, plan_addresses(None, replicas, None, gateway_workers))
+        addresses = plan_addresses(None, replicas, None, gateway_workers)
+        create_cluster(directory, job, addresses, repository_url=repository_url)
     for config in map(load_replica_config, launcher.list_config_paths(layout).values()):
         if config.listen_host in ("0.0.0.0", "::"):
             raise InputError(
@@ -118,9 +187,14 @@ def start_cluster(
     asyncio.run(find_etcd_binary())
     reports = launcher.start_cluster(layout, timeout_seconds)
     problems = [f"{report.name} {report.job_problem}" for report in reports if report.job_problem]
+    url, repository_problem = _wait_for_repository(layout)
+    problems += [repository_problem] if repository_problem else []
+    if not had_recovery_key and layout.recovery_key_path.exists():
+        print_recovery_key_note(layout.recovery_key_path, url)
     for problem in problems:
         typer.echo(f"warning: {problem}", err=True)
-    print_result({"state": "degraded" if problems else "ready", **_describe_cluster(layout)}, as_json)
+    state = "degraded" if problems else "ready"
+    print_result({"state": state, **_describe_cluster(layout), "repository": url}, as_json)
 
 
 @application.command("status")
@@ -154,6 +228,63 @@ def stop_cluster(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOp
     }
     launcher.stop_supervisors(list(supervisors.values()))
     print_result({"stopped_replicas": list(supervisors)}, as_json)
+
+
+@application.command("add")
+def add_replica_to_cluster(
+    host: Annotated[
+        str | None, typer.Option(help="The DNS name or IP address of its machine. Default: this machine.")
+    ] = None,
+    base_port: Annotated[
+        int | None, typer.Option(help="Its first port. Default: that of the others, or a free one.")
+    ] = None,
+    gateway_workers: GatewayWorkersOption = None,
+    timeout_seconds: Annotated[
+        float, typer.Option(min=0, help="How long to wait for a replica on this machine to vote.")
+    ] = 600.0,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Add one replica while training continues. A replica on this machine is also started."""
+    from fleetgrad.deployment import launcher, membership
+    from fleetgrad.server.admin_client import AdminClient
+
+    layout = ClusterLayout(directory.absolute())
+    address = membership.add_replica(layout, host, base_port, gateway_workers)
+    config_path = layout.get_replica_config_path(address.name).resolve()
+    phase, next_step = (
+        ReplicaPhase.JOINING,
+        f"copy {config_path.parent} to {address.host}, and start it there",
+    )
+    if is_loopback_host(address.host):
+        launcher.start_cluster(layout, timeout_seconds, [address.name])
+        membership.wait_for_phase(layout, [address.name], ReplicaPhase.ACTIVE, timeout_seconds)
+        phase, next_step = ReplicaPhase.ACTIVE, ""
+    result = {"name": address.name, "phase": phase.value, "config": str(config_path), "next_step": next_step}
+    AdminClient(directory).confirm_log()
+    print_result(result | _describe_cluster(layout), as_json)
+
+
+@application.command("remove")
+def remove_replicas_from_cluster(
+    names: Annotated[list[str], typer.Argument(help="The replicas, such as replica-3 replica-4.")],
+    timeout_seconds: Annotated[
+        float, typer.Option(min=0, help="How long to wait until they have no vote.")
+    ] = 120.0,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Remove running or lost replicas while training continues. Those on this machine are also stopped."""
+    from fleetgrad.deployment import launcher, membership
+    from fleetgrad.server.admin_client import AdminClient
+
+    layout = ClusterLayout(directory.absolute())
+    membership.remove_replicas(layout, names, timeout_seconds)
+    config_paths = [layout.get_replica_config_path(name).resolve() for name in names]
+    launcher.stop_supervisors(list(filter(None, map(launcher.find_supervisor, config_paths))))
+    AdminClient(directory).confirm_log()
+    description = _describe_cluster(layout) if layout.administrator_config_path.exists() else {}
+    print_result({"removed_replicas": names, **description}, as_json)
 
 
 @application.command("move")

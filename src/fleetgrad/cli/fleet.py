@@ -29,7 +29,7 @@ def run_fleet(
         typer.Option(file_okay=False, help="Records client histories here, for `fleetgrad check`."),
     ] = None,
     # Off by default because simulated gradients are applied like any others. Turn it on to test real
-    # firmware among a simulated fleet (journal/unsafe-defaults.md).
+    # firmware among a simulated fleet (journal/decisions/unsafe-defaults.md).
     allows_real_devices: Annotated[
         bool, typer.Option("--allow-real-devices", help="Run although the cluster has other devices.")
     ] = False,

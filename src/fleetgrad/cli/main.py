@@ -4,6 +4,7 @@ import atexit
 import gc
 import importlib
 import os
+import resource
 import sys
 from typing import Annotated
 
@@ -25,7 +26,10 @@ COMMAND_SUMMARIES = {
     "policy": "Evaluate and export a policy.",
     "training": "Pause, resume, roll back and update training.",
     "rollout": "Choose which devices act on the policy, and measure the savings.",
+    "operators": "Add, list and revoke operators.",
     "dashboard": "Serve the monitoring dashboard to a local browser.",
+    "repository": "Create and verify the repository that holds the log.",
+    "keys": "Replace the server key, which an offline root key signs.",
     "backup": "Create and restore backups.",
     "bench": "Run a benchmark.",
 }
@@ -85,6 +89,7 @@ def main() -> None:
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     gc.set_threshold(20_000)  # collections during imports and at exit would slow every command
     atexit.register(gc.freeze)
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # a dump of this process or a child holds private keys
     sys.path.append(os.getcwd())  # plug-ins that a scenario names by import path
     command = sys.argv[1] if len(sys.argv) > 1 else ""
     if command not in COMMAND_SUMMARIES:
@@ -94,4 +99,4 @@ def main() -> None:
         _run_command(command)
     except FleetgradError as error:
         print(f"error: {error}", file=sys.stderr)
-        sys.exit(1)
+        sys.exit(error.exit_status)

@@ -7,8 +7,13 @@ import msgspec
 import typer
 from rich.box import SIMPLE_HEAD
 from rich.console import Console
+from rich.control import escape_control_codes
+from rich.segment import Segment, Segments
 from rich.table import Column, Table
 from rich.text import Text
+
+_MAX_WRAPPED_ROW_COUNT = 300
+"""Rich takes about 1 ms for each row, and a version can have thousands of submissions."""
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON document on standard output.")]
 
@@ -27,7 +32,18 @@ def _format_value(value: Any) -> str:
     return "" if value is None else str(value)
 
 
-def _create_row_table(rows: Sequence[Mapping[str, Any]], title: str | None = None) -> Table:
+def _format_long_table(rows: Sequence[Mapping[str, Any]], title: str | None) -> Segments:
+    """Each row is one line, however narrow the terminal is."""
+    lines = [list(rows[0]), *([_format_value(row.get(column)) for column in rows[0]] for row in rows)]
+    lines = [[escape_control_codes(cell) for cell in line] for line in lines]
+    widths = [max(map(len, column)) for column in zip(*lines, strict=True)]
+    texts = [" ".join(map(str.ljust, line, widths)).rstrip() for line in lines]
+    return Segments([Segment("\n".join([*filter(None, [title]), *texts, ""]))])
+
+
+def _create_row_table(rows: Sequence[Mapping[str, Any]], title: str | None = None) -> Table | Segments:
+    if len(rows) > _MAX_WRAPPED_ROW_COUNT:
+        return _format_long_table(rows, title)
     columns = (Column(name, overflow="fold") for name in rows[0])
     # Without borders or padding, the evaluation table fits a terminal of 80 columns.
     table = Table(*columns, title=title, title_justify="left", box=SIMPLE_HEAD, padding=0, show_edge=False)
@@ -44,7 +60,7 @@ def print_result(result: Any, as_json: bool) -> None:
         return
     console = Console()
     if not isinstance(document, Mapping):
-        console.print(_create_row_table(document) if document else "no results")
+        console.print(_create_row_table(document) if document else "no results", crop=False)
         return
     fields = Table.grid(Column(no_wrap=True), Column(overflow="fold"), padding=(0, 2))
     row_tables = []
@@ -55,4 +71,4 @@ def print_result(result: Any, as_json: bool) -> None:
             fields.add_row(Text(name, style="bold"), Text(_format_value(value)))
     console.print(fields)
     for table in row_tables:
-        console.print("", table)
+        console.print("", table, crop=False)

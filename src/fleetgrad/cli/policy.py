@@ -82,12 +82,17 @@ def print_evaluation(
     include_bound: Annotated[
         bool, typer.Option("--bound/--no-bound", help="Solve the perfect-foresight linear program.")
     ] = True,
+    include_predictive: Annotated[
+        bool, typer.Option("--predictive", help="Also run model predictive control on each building's fit.")
+    ] = False,
     plot_path: Annotated[Path | None, typer.Option("--plot", help="Writes a PNG, SVG or PDF figure.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Compare a policy with the baselines on held-out episodes."""
     policy = _load_policy(cluster_directory, version, weights_path, scenario_path)
-    report = evaluate_policy(policy.load_task(), policy.spec, policy.parameters, episode_count, include_bound)
+    report = evaluate_policy(
+        policy.load_task(), policy.spec, policy.parameters, episode_count, include_bound, include_predictive
+    )
     print_result(policy.origin | (vars(report) if as_json else format_report(report)), as_json)
     if plot_path is not None:
         from fleetgrad.reports.plots import plot_report

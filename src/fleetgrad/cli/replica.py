@@ -14,7 +14,8 @@ application = create_application()
 def run_replica(
     config: Annotated[Path, typer.Option(help="The replica.toml that `fleetgrad cluster init` wrote.")],
     # Off by default because the replica then serves no agents. It saves the memory of the gateways and the
-    # learner; turn it on for a small machine that only completes the majority (journal/recovery.md).
+    # learner; turn it on for a small machine that only completes the majority
+    # (journal/decisions/recovery.md).
     storage_only: Annotated[
         bool, typer.Option("--storage-only", help="Store and vote, but serve no agents and do not learn.")
     ] = False,

@@ -1,6 +1,5 @@
 """`fleetgrad rollout`: choose which devices act on the policy."""
 
-from collections import Counter
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
@@ -10,19 +9,29 @@ import msgspec
 import safetensors.numpy
 import typer
 
-from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption, ReasonOption, parse_labels
+from fleetgrad.cli.admin_options import (
+    DEFAULT_DIRECTORY,
+    MAX_NUMBER,
+    DirectoryOption,
+    ReasonOption,
+    confirm_changes,
+    parse_labels,
+)
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.cli.rollout_report import CommittedRollout, add_report_command
+from fleetgrad.cli.stop_wait import TimeoutOption, WaitingCommand, WaitOption, wait_for_stop
 from fleetgrad.coordinator.job import Job
 from fleetgrad.coordinator.rollout import format_labels
 from fleetgrad.envs.buildings.calendar import Calendar
-from fleetgrad.errors import InputError
+from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.reports.rollout.calendars import CommittedCalendar
-from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceCounts
-from fleetgrad.server.admin.monitoring.rollout_summary import classify_device, summarize_rollout
-from fleetgrad.server.admin.rollout import read_device_arms
+from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceCounts, RolloutSummary
+from fleetgrad.server.admin.rollout import list_canary_arms, read_device_arms, read_promotions
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.storage.entry_store import GENESIS_INDEX
+
+_MAX_COUNTED_DEVICE_COUNT = 1_000_000
+"""`set` must return within 2 s, so it leaves the counts of a larger fleet to `show`."""
 
 application = create_application("Choose which devices act on the policy, and measure the savings.")
 
@@ -32,23 +41,32 @@ def _create_row(counts: DeviceCounts, **fields: Any) -> dict[str, Any]:
     return fields | {name: getattr(counts, name) for name in names}
 
 
-def _describe_rollout(client: AdminClient, as_json: bool) -> dict[str, Any]:
-    rollout = client.get_rollout()
-    devices = client.iterate_devices({})
-    summary = summarize_rollout(rollout, Counter(classify_device(rollout, device) for device in devices))
+def _describe_rollout(summary: RolloutSummary, as_json: bool) -> dict[str, Any]:
     if old_count := summary.release_counts.get(UNREPORTED_RELEASE):
         typer.echo(
             f"warning: firmware {UNREPORTED_RELEASE} ignores the rollout; device_count={old_count}",
             err=True,
         )
+    if summary.stable_policy and (count := summary.stable_policy.unsupported_count):
+        typer.echo(
+            f"warning: firmware that cannot hold a policy acts on the newest; device_count={count}", err=True
+        )
     document = msgspec.structs.asdict(summary)
     if not as_json:
+        document = {
+            name: value
+            for name, value in document.items()
+            if value or name not in ("stop", "ramps", "stable_policy")
+        }
+        if summary.stop:
+            document["stop"] = msgspec.structs.asdict(summary.stop)
+            del document["stop"]["unix_time"]
         document["shares"] = [_create_row(s, labels=s.labels, fraction=s.fraction) for s in summary.shares]
         document["labels"] = [_create_row(row, label=f"{row.key}={row.value}") for row in summary.labels]
     return _create_row(summary, fraction=summary.fraction) | document
 
 
-@application.command("set")
+@application.command("set", cls=WaitingCommand)
 def set_rollout(
     fraction: Annotated[float, typer.Argument(help="The share of the devices that acts, from 0 to 1.")],
     label: Annotated[
@@ -57,42 +75,98 @@ def set_rollout(
     keeps_label_shares: Annotated[
         bool, typer.Option("--keep-labels", help="Without --label: leave the shares of labels unchanged.")
     ] = False,
+    ramp_seconds: Annotated[float, typer.Option(help="Spread the change evenly over this time.")] = 0,
+    wait_share: WaitOption = None,
+    timeout_seconds: TimeoutOption = None,
     reason: ReasonOption = "",
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
     """Commit the share of devices that acts on the policy. The others are the control group."""
-    client = AdminClient(directory)
-    read_index, labels = client.get_read_index(), parse_labels(label, client)
-    if labels and next(client.iterate_devices(labels, page_size=1), None) is None:
-        raise InputError(f"no device has the labels {format_labels(labels)}")
-    result = client.set_rollout(fraction, labels, keeps_label_shares, reason, read_index=read_index)
-    print_result({"entry_index": result.head_index, **_describe_rollout(client, as_json)}, as_json)
+    with confirm_changes(directory) as client:
+        read_index, labels = client.get_read_index(), parse_labels(label, client)
+        if labels and not client.has_labelled_device(labels):
+            raise InputError(f"no device has the labels {format_labels(labels)}")
+        result = client.set_rollout(
+            fraction, labels, keeps_label_shares, reason, ramp_seconds=ramp_seconds, read_index=read_index
+        )
+        document: dict[str, Any] = {"entry_index": result.head_index}
+        if wait_share is not None:
+            document |= _describe_rollout(wait_for_stop(client, wait_share, timeout_seconds), as_json)
+        else:
+            try:
+                document |= _describe_rollout(client.summarize_rollout(0, _MAX_COUNTED_DEVICE_COUNT), as_json)
+            except FleetgradError as error:
+                typer.echo(
+                    f"warning: the share is committed, but the counts are unavailable: {error}", err=True
+                )
+        print_result(document, as_json)
 
 
-@application.command("show")
-def print_rollout(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
+@application.command("promote")
+def promote_version(
+    version: Annotated[
+        int, typer.Argument(min=0, max=MAX_NUMBER, help="Its weights become the stable policy.")
+    ],
+    reason: ReasonOption = "",
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Hold the acting devices, except the canary group, on a version's weights. Training continues."""
+    with confirm_changes(directory) as client:
+        result = client.promote_policy(version, None, reason)
+        print_result(
+            {"source_version": version, "version": result.version, "entry_index": result.head_index}, as_json
+        )
+
+
+@application.command("canary")
+def set_canary(
+    fraction: Annotated[
+        float, typer.Argument(help="The share that acts on the newest version, from 0 to 1.")
+    ],
+    reason: ReasonOption = "",
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
+    """Let a random share of the acting devices follow the newest version instead of the promoted one."""
+    with confirm_changes(directory) as client:
+        result = client.promote_policy(None, fraction, reason)
+        print_result(
+            {"canary_fraction": fraction, "version": result.version, "entry_index": result.head_index},
+            as_json,
+        )
+
+
+@application.command("show", cls=WaitingCommand)
+def print_rollout(
+    wait_share: WaitOption = None,
+    timeout_seconds: TimeoutOption = None,
+    directory: DirectoryOption = DEFAULT_DIRECTORY,
+    as_json: JsonOption = False,
+) -> None:
     """Show each share, how many devices may act, and what they report."""
-    print_result(_describe_rollout(AdminClient(directory), as_json), as_json)
+    client = AdminClient(directory)
+    summary = (
+        client.summarize_rollout()
+        if wait_share is None
+        else wait_for_stop(client, wait_share, timeout_seconds)
+    )
+    print_result(_describe_rollout(summary, as_json), as_json)
 
 
 @application.command("devices")
 def list_device_arms(
     is_unstopped: Annotated[
-        bool, typer.Option("--unstopped", help="Those that still act outside it, with their last report.")
+        bool, typer.Option("--unstopped", help="Those that may still act outside it, with their last report.")
     ] = False,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
     """List the devices that are in the rollout."""
-    client = AdminClient(directory)
-    rollout, rows = client.get_rollout(), []
+    devices = AdminClient(directory).iterate_rollout_devices(is_unstopped)
     names = ("name", "labels") + ("release", "activity", "last_fetch_time") * is_unstopped
-    for device in client.iterate_devices({}):
-        kind = classify_device(rollout, device)
-        if kind.is_unstopped if is_unstopped else kind.is_in_rollout:
-            rows.append({name: getattr(device, name) for name in names})
-    print_result(rows, as_json)
+    print_result([{name: getattr(device, name) for name in names} for device in devices], as_json)
 
 
 def _decode_calendar(job: Job) -> Calendar | None:
@@ -111,7 +185,7 @@ def _read_earlier_calendars(client: AdminClient) -> list[CommittedCalendar]:
     return calendars[::-1]
 
 
-def _read_rollout(directory: Path) -> CommittedRollout:
+def _read_rollout(directory: Path, compares_canary: bool = False) -> CommittedRollout:
     client = AdminClient(directory)
     job, devices = client.read_job(), read_device_arms(client)
     if client.read_job(GENESIS_INDEX).inputs is None:
@@ -120,12 +194,21 @@ def _read_rollout(directory: Path) -> CommittedRollout:
             "control group; remove such devices from the meter file, or the differences are too small",
             err=True,
         )
-    config = job.config.environment.calendar
+    config, history = job.config.environment.calendar, {name: a.list_history() for name, a in devices.items()}
+    if compares_canary:
+        promotions = read_promotions(client)
+        if not any(0 < policy.canary_fraction < 1 for _, policy in promotions):
+            raise InputError("--canary needs a period with a `rollout canary` share above 0 and below 1")
+        history = {name: list_canary_arms(name, changes, promotions) for name, changes in history.items()}
     return CommittedRollout(
-        {name: arms.list_history() for name, arms in devices.items()},
+        history,
         config,
         _decode_calendar(job),
         _read_earlier_calendars(client) if config else (),
+        {
+            name: [(time, labels | {"name": name}) for time, labels in arms.label_changes]
+            for name, arms in devices.items()
+        },
     )
 
 

@@ -1,6 +1,6 @@
 """`fleetgrad rollout report`."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from datetime import datetime
 from functools import partial
 from importlib import import_module
@@ -16,11 +16,13 @@ from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.files import convert_table, read_toml
 from fleetgrad.config.intervals import load_time_zone
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.config.tables import read_table
+from fleetgrad.config.switches import refuse_switch_columns
+from fleetgrad.config.tables import Value, read_table
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.arms import find_experiment
 from fleetgrad.reports.rollout.calendars import CommittedCalendar
+from fleetgrad.reports.rollout.event_targets import LabelHistory
 from fleetgrad.reports.rollout.history import ArmHistory
 from fleetgrad.reports.rollout.meter_format import MeterFormat
 from fleetgrad.reports.rollout.workers import run_in_child_process
@@ -36,6 +38,7 @@ class CommittedRollout(NamedTuple):
     calendar_config: CalendarConfig | None
     calendar: Calendar | None
     earlier_calendars: Sequence[CommittedCalendar] = ()
+    labels: LabelHistory = {}  # noqa: RUF012 (it is never modified)
 
 
 def _print_report(report: "RolloutReport", as_json: bool) -> None:
@@ -61,9 +64,10 @@ def _print_report(report: "RolloutReport", as_json: bool) -> None:
         typer.echo(f"warning: {warning}", err=True)
 
 
-def _rename_devices(history: ArmHistory, path: Path) -> ArmHistory:
-    """Return the history by meter ID. A device that the file lacks keeps its name."""
-    table = read_table(path, ["name", "meter"])
+def _read_meter_names(history: ArmHistory, path: Path) -> dict[str, str]:
+    """Return the meter ID by device name."""
+    table = read_table(path, ["name", "meter"], may_be_row=lambda _, row: row["name"] in history)
+    refuse_switch_columns(table)
     table.refuse_rows_above_header(lambda row: row["name"] in history)
     for column in ("name", "meter"):
         last_indexes = {text: index for index, text in enumerate(table.columns[column])}
@@ -72,9 +76,13 @@ def _rename_devices(history: ArmHistory, path: Path) -> ArmHistory:
                 raise table.create_error(
                     index, column, "expected one meter per device, and one device per meter"
                 )
-    meters = dict(zip(table.columns["name"], table.columns["meter"], strict=True))
-    renamed = {meters[name]: changes for name, changes in history.items() if name in meters}
-    return {name: changes for name, changes in history.items() if name not in meters} | renamed
+    return dict(zip(table.columns["name"], table.columns["meter"], strict=True))
+
+
+def _rename_devices(values: Mapping[str, Value], meters: dict[str, str]) -> dict[str, Value]:
+    """Return `values` by meter ID. A device that `meters` lacks keeps its name."""
+    renamed = {meters[name]: value for name, value in values.items() if name in meters}
+    return {name: value for name, value in values.items() if name not in meters} | renamed
 
 
 def _read_scenario_calendar(path: Path) -> tuple[CalendarConfig, Calendar]:
@@ -95,13 +103,13 @@ def _create_report(
     start, end = readings.find_period()
     end = min(end, until.replace(tzinfo=zone).timestamp()) if until else end
     experiment = find_experiment(rollout.history, readings.names, start, end)
-    return create_report(
-        readings, experiment, zone, rollout.calendar_config, rollout.calendar, rollout.earlier_calendars
-    )
+    return create_report(readings, experiment, zone, *rollout[1:])
 
 
-def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], CommittedRollout]) -> None:
-    """`read_rollout` receives the cluster directory."""
+def add_report_command(
+    application: typer.Typer, read_rollout: Callable[[Path, bool], CommittedRollout]
+) -> None:
+    """`read_rollout` receives the cluster directory, and the value of `--canary`."""
 
     @application.command("report")
     def report_savings(
@@ -121,6 +129,12 @@ def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], 
         until: Annotated[
             datetime | None, typer.Option(help="Report the last stage before this local time.")
         ] = None,
+        compares_canary: Annotated[
+            bool,
+            typer.Option(
+                "--canary", help="Compare the canary group, as acting, with the stable group, as control."
+            ),
+        ] = False,
         plot: Annotated[Path | None, typer.Option(help="Writes a PNG, SVG or PDF figure.")] = None,
         directory: DirectoryOption = DEFAULT_DIRECTORY,
         as_json: JsonOption = False,
@@ -129,19 +143,22 @@ def add_report_command(application: typer.Typer, read_rollout: Callable[[Path], 
         file_format = convert_table(
             read_toml(format_path) if format_path else {}, MeterFormat, str(format_path)
         )
-        history, config, calendar, earlier_calendars = read_rollout(directory)
+        history, config, calendar, earlier_calendars, labels = read_rollout(directory, compares_canary)
         if meter_names:
-            history = _rename_devices(history, meter_names)
+            meters = _read_meter_names(history, meter_names)
+            history, labels = _rename_devices(history, meters), _rename_devices(labels, meters)
         if scenario:
             config, calendar = _read_scenario_calendar(scenario)
             earlier_calendars = ()
         if not (zone_name := time_zone or (config and config.time_zone)):
             raise InputError("the job has no calendar; pass --time-zone, or a --scenario with a calendar")
         import_module("fleetgrad.reports.rollout.report")  # once for both processes
-        rollout = CommittedRollout(history, config, calendar, earlier_calendars)
+        rollout = CommittedRollout(history, config, calendar, earlier_calendars, labels)
         report = run_in_child_process(
             partial(_create_report, meter_file, file_format, zone_name, until, rollout)
         )
+        if compares_canary:
+            typer.echo("note: acting is the canary group, and control is the stable group", err=True)
         _print_report(report, as_json)
         if plot:
             from fleetgrad.reports.rollout.plot import plot_rollout_report

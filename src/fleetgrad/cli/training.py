@@ -12,6 +12,7 @@ from fleetgrad.cli.admin_options import (
     DirectoryOption,
     LimitOption,
     ReasonOption,
+    confirm_changes,
     parse_assignments,
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
@@ -31,15 +32,21 @@ def pause_training(
     as_json: JsonOption = False,
 ) -> None:
     """Stop committing versions. Agents are still served the latest one."""
-    result = AdminClient(directory).pause_training(reason)
-    print_result({"is_paused": True, "version": result.version, "entry_index": result.head_index}, as_json)
+    with confirm_changes(directory) as client:
+        result = client.pause_training(reason)
+        print_result(
+            {"is_paused": True, "version": result.version, "entry_index": result.head_index}, as_json
+        )
 
 
 @application.command("resume")
 def resume_training(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
     """End an operator's pause, or the pause after an automatic rollback."""
-    result = AdminClient(directory).resume_training()
-    print_result({"is_paused": False, "version": result.version, "entry_index": result.head_index}, as_json)
+    with confirm_changes(directory) as client:
+        result = client.resume_training()
+        print_result(
+            {"is_paused": False, "version": result.version, "entry_index": result.head_index}, as_json
+        )
 
 
 @application.command("rollback")
@@ -50,10 +57,11 @@ def roll_back_policy(
     as_json: JsonOption = False,
 ) -> None:
     """Commit earlier weights as a new version, and refuse every gradient of an earlier version."""
-    result = AdminClient(directory).roll_back_policy(version, reason)
-    print_result(
-        {"source_version": version, "version": result.version, "entry_index": result.head_index}, as_json
-    )
+    with confirm_changes(directory) as client:
+        result = client.roll_back_policy(version, reason)
+        print_result(
+            {"source_version": version, "version": result.version, "entry_index": result.head_index}, as_json
+        )
 
 
 @application.command("configure")
@@ -65,16 +73,16 @@ def configure_training(
     as_json: JsonOption = False,
 ) -> None:
     """Change coordinator settings and print the changes, or without arguments print all settings."""
-    client = AdminClient(directory)
-    old_values = asdict(client.get_job().config.coordinator)
+    old_values = AdminClient(directory).get_job().config.coordinator.list_settings()
     if not settings:
         print_result(old_values, as_json)
         return
     assignments = parse_assignments(settings)
-    client.configure_training(assignments)
-    values = asdict(client.get_job().config.coordinator)
-    changes = {name: f"{old_values[name]} -> {values[name]}" for name in assignments}
-    print_result(values | {"changes": changes} if as_json else changes, as_json)
+    with confirm_changes(directory) as client:
+        client.configure_training(assignments)
+        values = client.get_job().config.coordinator.list_settings()
+        changes = {name: f"{old_values[name]} -> {values[name]}" for name in assignments}
+        print_result(values | {"changes": changes} if as_json else changes, as_json)
 
 
 @application.command("update")
@@ -92,7 +100,8 @@ def update_job(
     from fleetgrad.coordinator.job_inputs import capture_job_update, check_added_events  # imports SciPy
     from fleetgrad.learning.margin import check_job_margin
 
-    config, client = load_scenario(scenario_path, overrides or ()).job, AdminClient(directory)
+    config = load_scenario(scenario_path, overrides or ()).job
+    client = AdminClient(directory, confirms_writes=False)
     status = client.get_status()
     current, (current_config, spec) = client.read_job(status.job_index), client.get_job()
     first_config = client.read_job(GENESIS_INDEX).config
@@ -102,7 +111,7 @@ def update_job(
     changes = list_job_changes(current, job)
     check_job_changes(changes)
     check_added_events(job, current)
-    check_job_margin(config, captured.task, current.config)
+    check_job_margin(config, captured.task, current_config)
     version, entry_index = status.version, None
     if (changes or current.inputs is None) and not is_dry_run:
         result = client.update_job(job, status.job_index, reason)
@@ -111,7 +120,9 @@ def update_job(
         typer.echo(
             "note: firmware before release 0.5.0 trains only with the first reward and action_std", err=True
         )
-    ignored_settings = asdict(config.coordinator).items() - asdict(current_config.coordinator).items()
+    ignored_settings = (
+        config.coordinator.list_settings().items() - current_config.coordinator.list_settings().items()
+    )
     report = {
         "changes": changes,
         "version": version,
@@ -119,6 +130,8 @@ def update_job(
         "ignored_coordinator_settings": dict(sorted(ignored_settings)),
     }
     print_result(report, as_json)
+    if not is_dry_run:
+        client.confirm_log()
 
 
 @application.command("job")
@@ -129,6 +142,20 @@ def print_job(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOptio
     inputs = client.read_job(status.job_index).inputs
     digests = {"job_digest": status.job_digest, "input_digests": inputs.digests if inputs else {}}
     print_result(digests | asdict(client.get_job().config), as_json)
+
+
+@application.command("coverage")
+def print_coverage(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: JsonOption = False) -> None:
+    """Show whether the simulator covers the fleet, which ranges are off, and which margin applies."""
+    from fleetgrad.coordinator.job_inputs import load_job  # imports SciPy
+    from fleetgrad.learning.calibration.report import create_coverage_report
+    from fleetgrad.learning.optimizer.state import decode_optimizer_state
+
+    client = AdminClient(directory)
+    task, body = load_job(client.read_job(), client.get_job().spec).task, client.read_version_entry().body
+    step = getattr(body, "step", None)
+    calibration = decode_optimizer_state(step.optimizer_state, step.version).calibration if step else b""
+    print_result(create_coverage_report(task, calibration, getattr(body, "diagnostics", {})), as_json)
 
 
 @application.command("audit")

@@ -36,6 +36,19 @@ _RANGE_PATTERN = re.compile(
 _MAX_NEGATIVE_OFFSET_HOURS = 12
 END_OF_DAY_PATTERN = re.compile(r"(?<![^ T])24(?=:00(?::00)?(?![\d:]))")
 
+# The shapes that tell a row from a title or a footer. Polars evaluates them too, and has no lookaround.
+_DATE_WORD = r"(?:jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)[a-z]{0,6}"
+TIME_PREFIX = rf"(?i)^\W*(?:(?:{_DATE_WORD}\W+){{0,2}}\d|(?:noon|midnight)$)"
+WHOLE_TIME = (
+    rf"(?i)^(?:[ -@]|{_DATE_WORD}){{0,30}}(?:\d:\d|\d ?[ap]\.?m\b|\d[-/.][a-z0-9]{{1,9}}[-/.]\d)"
+    r"(?:[ -@TZ]|[ap]\.?m){0,40}(?:[a-z]{2,3}[tc]\W?)?$"
+)
+MISSING_TIME = (
+    r"(?i)^(#{3,}|#[a-z/0]{3,6}[!?]?|err:\d+|tb[acd]|n/?a|nat|nan|null|none|unknown|\?+|invalid date)$"
+)
+"""What a spreadsheet, a program or a person writes in place of a time."""
+WHOLE_NUMBER = r"^\W*\d+(?:[\s.,'\u2019]\d{3})*(?:[.,]\d*)?(?:[eE][+-]?\d+)?\W*$"
+
 
 def _normalize_number(text: str) -> str:
     """Remove currency signs, and turn typographic and accounting negatives into a leading minus."""

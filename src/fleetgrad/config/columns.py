@@ -5,13 +5,18 @@ unless it evidently does not change the meaning of a row, or the user lists it a
 """
 
 import json
+import logging
 import re
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
+from fleetgrad.config.cells import MISSING_TIME, TIME_PREFIX, WHOLE_NUMBER, WHOLE_TIME
 from fleetgrad.config.environment import FileFormat
-from fleetgrad.config.tables import Table, normalize_name, read_table
+from fleetgrad.config.switches import INACTIVE_STATUS, is_switch_column
+from fleetgrad.config.tables import Table, list_spellings, normalize_name, read_table
+from fleetgrad.config.units import is_scaled_unit
 from fleetgrad.config.zones import EXPLICIT_ZONE, REGION, ZONE_WORD
 from fleetgrad.errors import InputError
 
@@ -32,10 +37,11 @@ _DESCRIPTIVE_NAME = re.compile(
 )
 _SIGNIFICANT_NAME = re.compile(
     r"(^|_)(units?|uom|days?|hours?|tz|dst|utc|end|state|active|test)(_|$)|date(_|$)|time|week|month|year|season"
-    r"|offset|duration|status|cancel|announc|noti[fc]|multipl|scale|factor|direction|channel"
+    r"|offset|duration|status|cancel|announc|noti[fc]|scal(e|ar|ing)|direction|channel"
+    r"|(^|_)(mult|divis|coeff|exponent|constant|[cpv]tr?(_|$))|ratio(?!n)|fa[ck]tor(?!y)|multipl"
 )
 _TIME_UNIT_OR_STATUS = re.compile(
-    r"(?i)cancel|withdrawn|called off|postponed|week(day|end)|[km]wh|¢|\bcents?\b|hour.ending"
+    rf"(?i){INACTIVE_STATUS}|week(day|end)|[km]wh|¢|\bcents?\b|hour.ending"
     rf"|{EXPLICIT_ZONE}|^\s*(wh|[km]w|watts?|pence|[ep]t|[+-]\d\d:\d\d)\s*$"
     r"|^(\d+[-/.]\d+[-/.]\d+|\d+:\d\d|(mon|tues?|wed(nes)?|thu(rs)?|fri|sat(ur)?|sun)(days?)?\b|summer|winter)"
 )
@@ -43,21 +49,23 @@ SIGNIFICANT_VALUE = re.compile(
     rf"{_TIME_UNIT_OR_STATUS.pattern}|\b(export|generation)|(export|_generation)(_|\s|$)"
 )
 _SHORT_ZONE = re.compile(rf"(?i)[ecmp][sd]?t|z|{REGION}|[+-][\d:.]+")
-_TIME_OR_NUMBER = re.compile(r"[^:\d]*\d")
-_NUMBER = re.compile(r"[^:\d]*(?!\d+([./-])\d\d?\1\d)\d")
+
+logger = logging.getLogger(__name__)
 
 
-def _is_insignificant(name: str, texts: Iterable[str], has_direction: bool) -> bool:
+def _is_insignificant(name: str, texts: Iterable[str], has_direction: bool, stored_names: str) -> bool:
     """Whether a column is empty, or is descriptive or constant and names no time, unit or status."""
     values = set(texts)
     if not any(values):
         return True
     pattern = SIGNIFICANT_VALUE if has_direction else _TIME_UNIT_OR_STATUS
-    if _SIGNIFICANT_NAME.search(name) or any(map(pattern.search, values)):
+    if _SIGNIFICANT_NAME.search(name) or is_switch_column(name, values) or any(map(pattern.search, values)):
+        return False
+    if len(values) == 1 and is_scaled_unit(min(values)):
         return False
     if "zone" in name and any(map(_SHORT_ZONE.fullmatch, values)):
         return False
-    return len(values) == 1 or _DESCRIPTIVE_NAME.fullmatch(name) is not None
+    return len(values) == 1 or bool(_DESCRIPTIVE_NAME.fullmatch(name) or re.fullmatch(stored_names, name))
 
 
 @dataclass(frozen=True)
@@ -70,6 +78,8 @@ class Schema:
     """Where the user sets the `FileFormat`, for messages."""
     has_direction: bool = True
     """Whether a row can apply to exported instead of imported energy."""
+    stored_names: str = ""
+    """A regular expression for the columns without a role that the caller applies itself."""
 
     def describe_header(self, file_format: FileFormat) -> tuple[list[str], str]:
         """Return the arguments `required_columns` and `advice` of `find_header`."""
@@ -86,11 +96,13 @@ class Schema:
             f"{names} (to use other headers, set `columns` in {self.format_key})",
         )
 
-    def assign_roles(self, path: Path, names: Collection[str], file_format: FileFormat) -> Roles:
+    def assign_roles(self, table: Table, file_format: FileFormat) -> Roles:
+        path, names = table.path, {name: list_spellings(header) for name, header in table.headers.items()}
         roles = {role: normalize_name(header) for role, header in file_format.columns.items()}
         excluded = {*roles.values(), *map(normalize_name, file_format.ignored_columns)}
         for role, pattern in self.patterns.items():
-            matches = [name for name in names if name not in excluded and re.fullmatch(pattern, name)]
+            is_match = re.compile(pattern).fullmatch
+            matches = [name for name in names if name not in excluded and any(map(is_match, names[name]))]
             if role not in roles and matches:
                 if len(matches) > 1:
                     raise InputError(
@@ -103,16 +115,34 @@ class Schema:
                 raise InputError(f"{path}: {self.format_key} leaves no column for the {group[0]}")
         return roles
 
+    def _find_values(self, row: dict[str, str], roles: Roles) -> list[bool]:
+        """Return whether `row` has a time or a number, for each of `required_roles`. A data row has all."""
+        patterns = {role: TIME_PREFIX if role in TIME_PATTERNS else WHOLE_NUMBER for role in roles}
+        return [
+            any(role in roles and re.match(patterns[role], row[roles[role]]) for role in group)
+            for group in self.required_roles
+        ]
+
     def refuse_rows_above_header(self, table: Table, roles: Roles) -> None:
-        """A data row has a time or a number in a column of each required role."""
+        table.refuse_rows_above_header(lambda row: all(self._find_values(row, roles)))
 
-        def has_value(row: dict[str, str], role: str) -> bool:
-            pattern = _TIME_OR_NUMBER if role in TIME_PATTERNS else _NUMBER
-            return role in roles and pattern.match(row[roles[role]]) is not None
-
-        table.refuse_rows_above_header(
-            lambda row: all(any(has_value(row, role) for role in group) for group in self.required_roles)
-        )
+    def _may_be_row(self, file_format: FileFormat, table: Table, row: dict[str, str]) -> bool:
+        """A truncated or partly empty last row is not a footer, and gets its error."""
+        roles = self.assign_roles(table, file_format)
+        has_values, time = self._find_values(row, roles), row[roles.get("start") or roles["end"]]
+        first_text = next(filter(None, row.values()), "")
+        times = (time, row.get(roles.get("date", "#"), ""))
+        if all(has_values) or any(re.match(WHOLE_TIME, text) for text in times):
+            return True
+        if any(re.match(MISSING_TIME, text) for text in times) and sum(map(bool, row.values())) > 1:
+            return True
+        if any(has_values) and not time and re.match(TIME_PREFIX, first_text):
+            return True
+        if has_values[-1]:
+            logger.warning(
+                "%s: the last row %r has no time, and is skipped as a footer", table.path, first_text
+            )
+        return False
 
     def list_unread_columns(self, names: Iterable[str], roles: Roles, file_format: FileFormat) -> list[str]:
         known = {*roles.values(), *map(normalize_name, (*file_format.ignored_columns, *file_format.select))}
@@ -120,7 +150,9 @@ class Schema:
 
     def refuse_significant_columns(self, path: Path, unread: Columns, file_format: FileFormat) -> None:
         names = [
-            name for name, texts in unread.items() if not _is_insignificant(name, texts, self.has_direction)
+            name
+            for name, texts in unread.items()
+            if not _is_insignificant(name, texts, self.has_direction, self.stored_names)
         ]
         self.refuse_unread_columns(path, names, file_format)
 
@@ -135,11 +167,13 @@ class Schema:
 
     def read_rows(self, path: Path, file_format: FileFormat) -> tuple[Table, Roles]:
         """Return the selected rows of a file, and its columns' roles."""
-        table = read_table(path, *self.describe_header(file_format))
+        table = read_table(path, *self.describe_header(file_format), partial(self._may_be_row, file_format))
         refuse_unnamed_columns(path, table.unnamed_texts)
-        for header, value in file_format.select.items():
-            table = table.select_rows(find_value(path, header, table.columns[normalize_name(header)], value))
-        roles = self.assign_roles(path, table.columns, file_format)
+        for header, values in file_format.list_selections():
+            table = table.select_rows(
+                find_values(path, header, table.columns[normalize_name(header)], values)
+            )
+        roles = self.assign_roles(table, file_format)
         self.refuse_rows_above_header(table, roles)
         unread = self.list_unread_columns(table.columns, roles, file_format)
         self.refuse_significant_columns(path, {name: table.columns[name] for name in unread}, file_format)
@@ -152,9 +186,10 @@ def refuse_unnamed_columns(path: Path, texts: Iterable[str]) -> None:
         raise InputError(f"{path}: the column with the value {text!r} has no header; name it or delete it")
 
 
-def find_value(path: Path, header: str, texts: list[str], value: str) -> list[int]:
-    """Return the indexes of a value of `FileFormat.select` in `texts`."""
-    indexes = [index for index, text in enumerate(texts) if text.casefold() == value.casefold()]
-    if not indexes:
-        raise InputError(f"{path}: no row has {header}={value!r}; values include {sorted(set(texts))[:10]}")
+def find_values(path: Path, header: str, texts: list[str], values: tuple[str, ...]) -> list[int]:
+    """Return the indexes in `texts` of the values that `FileFormat.select` has for `header`."""
+    selected = set(map(str.casefold, values))
+    if not (indexes := [index for index, text in enumerate(texts) if text.casefold() in selected]):
+        expected = " or ".join(map(repr, values))
+        raise InputError(f"{path}: no row has {header}={expected}; values include {sorted(set(texts))[:10]}")
     return indexes

@@ -1,10 +1,11 @@
 """Settings of rounds, slots and the pause rule."""
 
-from typing import Annotated
+from typing import Annotated, Any
 
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType, structs
 
 from fleetgrad.config.files import Section
+from fleetgrad.protocol.messages import LEASE_SECONDS
 
 # A slot gap of up to twice the window must fit the protocol's one byte.
 WindowRounds = Annotated[int, Meta(ge=1, le=120)]
@@ -28,6 +29,16 @@ class CoordinatorConfig(Section, frozen=True):
     """The usual online count. The population starts here, and falls below it only as `coordinator.population`
     allows, so that attackers who connect first or stay connected are not taken for the fleet."""
     min_accepted_count: AgentCount = 32
+    lease_hours: Annotated[float, Meta(ge=1, le=720)] | UnsetType = UNSET
+    """For how long a device may act without a renewal. It is encoded only if set, for release 0.7.0."""
+
+    @property
+    def lease_seconds(self) -> int:
+        return LEASE_SECONDS if self.lease_hours is UNSET else round(self.lease_hours * 3600)
+
+    def list_settings(self) -> dict[str, Any]:
+        """Return the value of every setting, also of an unset one."""
+        return structs.asdict(self) | {"lease_hours": self.lease_seconds / 3600}
 
     def __post_init__(self) -> None:
         if self.min_window_rounds > self.max_window_rounds:

@@ -4,7 +4,7 @@ from datetime import date
 from pathlib import Path
 from typing import Annotated, Any
 
-from msgspec import Meta, structs
+from msgspec import UNSET, Meta, UnsetType, structs
 
 from fleetgrad.config.files import Section
 from fleetgrad.errors import InputError
@@ -31,6 +31,13 @@ class RewardConfig(Section, frozen=True):
     """K·h outside the comfort band that one building may have in a day."""
 
 
+class OutdatedProgramme(Section, frozen=True):
+    prices: Annotated[tuple[Finite, ...], Meta(min_length=24, max_length=24)]
+    """By hour, for every member and day."""
+    event_days: tuple[int, int]
+    """The indexes of the first and last calendar day that keep their events."""
+
+
 class SimulatorConfig(Section, frozen=True):
     """The members of the learner's own simulator."""
 
@@ -48,6 +55,8 @@ class SimulatorConfig(Section, frozen=True):
     If None, a cluster keeps its committed value. In a new job, a Gymnasium environment is then exact, and a
     Task decides with `is_simulator_exact`.
     """
+    outdated_programme: OutdatedProgramme | UnsetType = UNSET
+    """For tests: replaces the tariffs and events in the simulator only."""
 
     @property
     def is_distorted_fleet(self) -> bool:
@@ -66,14 +75,17 @@ class FileFormat(Section, frozen=True, omit_defaults=True):
 
     columns: dict[str, str] = {}  # noqa: RUF012 (msgspec copies it)
     """The header for each role, such as start = "Interval Begin"."""
-    select: dict[str, str] = {}  # noqa: RUF012
-    """Only the rows that have these values, by header, are read."""
+    select: dict[str, str | tuple[str, ...]] = {}  # noqa: RUF012
+    """Only the rows that have this value, or one of these values, by header, are read."""
     ignored_columns: tuple[str, ...] = ()
     """Headers of columns that do not change the meaning of a row."""
     time_zone: str = ""
     """The IANA zone of the file's times without an offset, if it is not the calendar's."""
     is_day_first: bool | None = None
     """Whether 01/07/2026 is in July, if no date of the file shows the order."""
+
+    def list_selections(self) -> list[tuple[str, tuple[str, ...]]]:
+        return [(key, (value,) if isinstance(value, str) else value) for key, value in self.select.items()]
 
 
 class CalendarConfig(Section, frozen=True, omit_defaults=True):
@@ -90,7 +102,7 @@ class CalendarConfig(Section, frozen=True, omit_defaults=True):
     events_file: str = ""
     """CSV with the columns start, end and optionally announced."""
     price_unit: str = ""
-    """Such as EUR/MWh or cents/kWh. If empty, the unit that the file states, or else currency per kWh."""
+    """Such as EUR/MWh or cents/kWh. It replaces the unit that the file states."""
     tariff_format: FileFormat = FileFormat()
     events_format: FileFormat = FileFormat()
 
@@ -118,6 +130,8 @@ class EnvironmentConfig(Section, frozen=True):
     """Whether the heat pumps also heat. By default they do if the calendar has cold weather."""
     homes: bool = False
     """Homes with staged on/off equipment or furnaces, in place of heat pumps that hold any setpoint."""
+    fitted_mass_factor: Annotated[float, Meta(ge=0.1, le=10)] | UnsetType = UNSET
+    """For tests: a bias of the capacitances in every simulated controller's fitted model."""
 
     options: dict[str, Any] = {}  # noqa: RUF012 (msgspec copies it)
     """Keyword arguments of the environment's constructor."""
@@ -140,12 +154,21 @@ class EnvironmentConfig(Section, frozen=True):
             )
         if self.name == BUILDINGS and self.simulator.is_exact is not None:
             raise InputError(f"simulator.is_exact does not apply to the environment name={self.name!r}")
+        if self.simulator.outdated_programme and not (self.calendar and self.calendar.events_file):
+            raise InputError("simulator.outdated_programme requires calendar.events_file")
         generic_simulator = SimulatorConfig(ranges=self.simulator.ranges, is_exact=self.simulator.is_exact)
         for field in structs.fields(self)[2:]:
-            is_building_field = field.name in ("reward", "simulator", "calendar", "heating", "homes")
+            is_building_field = field.name in (
+                "reward",
+                "simulator",
+                "calendar",
+                "heating",
+                "homes",
+                "fitted_mass_factor",
+            )
             if field.name == "simulator" and self.simulator == generic_simulator:
                 continue  # any task can have ranges
-            is_set = getattr(self, field.name) not in (field.default, {})
+            is_set = getattr(self, field.name) not in (field.default, {}, UNSET)
             if is_set and is_building_field != (self.name == BUILDINGS):
                 raise InputError(f"{field.name} does not apply to the environment name={self.name!r}")
 

@@ -1,6 +1,6 @@
 """The `[fedpg_br]` table: the published baseline, selected by `learning.algorithm = "fedpg-br"`.
 
-The defaults are tuned for scenarios/murrow.toml (journal/fedpg-br-baseline.md).
+The defaults are tuned for scenarios/murrow.toml (journal/decisions/fedpg-br-baseline.md).
 """
 
 from typing import Annotated, Literal
@@ -22,7 +22,7 @@ class FedPgBrConfig(Section, frozen=True):
     """A gradient that is at most this many iterations late is used, uncorrected. 0 is synchronous.
 
     Late gradients lower the adversaries' share of an iteration but slow learning, so raise it only if few
-    round trips fit an iteration (journal/fedpg-br-baseline.md).
+    round trips fit an iteration (journal/decisions/fedpg-br-baseline.md).
     """
 
     sigma: Annotated[float, Meta(gt=0)] = 350.0
@@ -47,7 +47,7 @@ class FedPgBrConfig(Section, frozen=True):
     """The mean of the geometric number of inner steps: 1 + B / b in the reference code.
 
     At 1 there is no corrective step. Larger values, at their best learning rates, were slower on the
-    building task (journal/fedpg-br-baseline.md); raise it to reproduce the paper.
+    building task (journal/decisions/fedpg-br-baseline.md); raise it to reproduce the paper.
     """
     server_episode_count: Annotated[int, Meta(ge=2, le=100_000)] = 128
     """The paper's b: episodes on the server's simulator per inner step."""

@@ -3,7 +3,8 @@
 import re
 from collections.abc import Callable
 from dataclasses import dataclass
-from datetime import UTC, datetime, time, timedelta, tzinfo
+from datetime import UTC, datetime, time, timedelta, timezone, tzinfo
+from itertools import takewhile
 from statistics import multimode
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
@@ -14,16 +15,22 @@ from fleetgrad.config import cells
 from fleetgrad.config.columns import TIME_PATTERNS, Roles
 from fleetgrad.config.environment import FileFormat
 from fleetgrad.config.tables import Table, Value
-from fleetgrad.config.zones import find_header_zones, find_seasonal_pairs, find_title_zones, is_in_zone
+from fleetgrad.config.zones import ZONE_WORD, find_header_zones, find_outside_zones, has_zone_name, is_in_zone
 from fleetgrad.errors import InputError
 
 HOUR_SECONDS = 3600
 DAY_SECONDS = 24 * HOUR_SECONDS
 _EPOCH = datetime(1970, 1, 1, tzinfo=UTC)
-_DATED_TIME = r"\d+[-/.]\d+[-/.]\d+[ T]\d\d?:\d\d(?::\d\d)?"
+ZONE_ADVICE = 'set `time_zone` in the file\'s format, such as "UTC", or "Etc/GMT+5" for UTC-05:00 all year'
+_ZONE_LABEL = rf"\s*[(\[]?(?<![a-z])({ZONE_WORD}|[a-z]+/[a-z_/]+)[)\]]?"
+_LABELLED_TIME = re.compile(rf"(.*?){_ZONE_LABEL}", re.IGNORECASE)
+_DATED_TIME = (
+    rf"\d+[-/.]\d+[-/.]\d+[ T]\d\d?:\d\d(?::\d\d)?(?: ?[AP]M)?(?:Z|[+-]\d\d:\d\d)?(?:{_ZONE_LABEL})?"
+)
 _TWELVE_HOUR_TIME = re.compile(r"(^|[ T])(0?[1-9]|1[012])(:\d\d){1,2}$")
 _UNAMBIGUOUS_RANGES = [
-    re.compile(rf"({side})\s*[-\u2013]\s*({side})") for side in (_DATED_TIME, r"\d\d?:\d\d")
+    re.compile(rf"(?i)(?P<start>{side})\s*(?:[-\u2013/]|to)\s*(?P<end>{side})")
+    for side in (_DATED_TIME, r"\d\d?:\d\d")
 ]
 
 
@@ -39,6 +46,16 @@ def _convert_to_seconds(values: list[datetime], time_zone: tzinfo) -> FloatArray
     return np.array(
         [[v.replace(tzinfo=v.tzinfo or time_zone, fold=fold).timestamp() for v in values] for fold in (0, 1)]
     )
+
+
+def _resolve_repeated_times(first: FloatArray, second: FloatArray) -> tuple[FloatArray, BoolArray]:
+    """Return (Unix times, which are ambiguous). A repeated time must appear twice, in chronological order."""
+    times, is_ambiguous = first.copy(), first < second
+    if (np.diff(first[first == second]) >= 0).all():
+        for value in set(first[is_ambiguous].tolist()):
+            if len(indexes := np.flatnonzero(is_ambiguous & (first == value))) == 2:
+                times[indexes[1]], is_ambiguous[indexes] = second[indexes[1]], False
+    return times, is_ambiguous
 
 
 def find_mode(values: FloatArray) -> float:
@@ -75,14 +92,19 @@ class TimeColumns:
     ) -> None:
         self._table, self._roles, self._format = table, dict(roles), file_format
         self._time_zone = load_time_zone(file_format.time_zone or time_zone)
+        self._outside_zones = find_outside_zones(table.title, table.footer)
         self.column = roles.get("start") or roles["end"]
         """The column that identifies a row's time in messages."""
         self._texts = {role: table.columns[name] for role, name in roles.items() if name in table.columns}
         for pattern in _UNAMBIGUOUS_RANGES if "end" not in roles else ():
-            ranges = [match for text in self._texts["start"] if (match := pattern.fullmatch(text))]
-            if ranges and len(ranges) == len(table.line_numbers):
+            if any(map(pattern.fullmatch, self._texts["start"][:1])):
+                ranges = list(takewhile(bool, map(pattern.fullmatch, self._texts["start"])))
+                if len(ranges) < len(table.line_numbers):
+                    raise table.create_error(
+                        len(ranges), self.column, "expected a range, as in the first row"
+                    )
                 self._roles["end"] = self.column
-                self._texts["start"], self._texts["end"] = ([match[i] for match in ranges] for i in (1, 2))
+                self._texts |= {role: [match[role] for match in ranges if match] for role in ("start", "end")}
         for role in self._roles.keys() & {"start", "end"}:
             if "hour" in self._roles[role]:
                 self._texts[role] = [re.sub(r"^(\d\d?)$", r"\1:00", text) for text in self._texts[role]]
@@ -92,8 +114,8 @@ class TimeColumns:
         if "end_date" in roles and not ("end" in roles and self.is_dated):
             raise InputError(f"{table.path}: {roles['end_date']} needs an `end` column, and a dated start")
 
-    def _parse_cells(self, role: str, parse: Callable[..., list[Value]], *arguments: object) -> list[Value]:
-        return self._table.parse_column(self._roles[role], lambda _: parse(self._texts[role], *arguments))
+    def _parse_cells(self, role: str, parse: Callable[[list[str]], list[Value]]) -> list[Value]:
+        return self._table.parse_column(self._roles[role], lambda _: parse(self._texts[role]))
 
     def _has_times_of_day(self, role: str) -> bool:
         return any(map(cells.TIME_OF_DAY_PATTERN.fullmatch, self._texts[role]))
@@ -112,18 +134,34 @@ class TimeColumns:
         if not zones:
             names = [name for role, name in self._roles.items() if role in TIME_PATTERNS]
             other_zones = [find_header_zones(headers[name]) for name in names if "local" not in column]
-            zones = find_title_zones(self._table.title).union(*other_zones)
-        text = "\n".join([self._table.title, *headers.values()])
+            zones = self._outside_zones.union(*other_zones)
         for value in (value for value in values if zones and value.tzinfo is None):
-            local_time = value.replace(tzinfo=self._time_zone)
-            foreign_zones = {zone.upper() for zone in zones if not is_in_zone(local_time, zone)}
-            if foreign_zones and (len(zones) == 1 or foreign_zones - find_seasonal_pairs(text, local_time)):
+            for zone in sorted(z for z in zones if not is_in_zone(value.replace(tzinfo=self._time_zone), z)):
                 raise InputError(
-                    f"{self._table.path}: the title or header names the zone "
-                    f"{'/'.join(sorted(zones)).lower()}, but {column} would be read in "
-                    f"{self._time_zone.tzname(value)}; set `time_zone` in the file's format"
+                    f"{self._table.path}: a title, footer or header names the zone {'/'.join(zone).lower()}, "
+                    f"but {column} would be read in {self._time_zone.tzname(value)}; {ZONE_ADVICE}"
                 )
         return self._time_zone
+
+    def _parse_labelled_times(self, texts: list[str]) -> list[datetime]:
+        """A label such as (CEST) gives its offset in the file's zone, at or just before its time."""
+        matches = [_LABELLED_TIME.fullmatch(text) if not text[-1:].isdigit() else None for text in texts]
+        labels = {index: match[2] for index, match in enumerate(matches) if match}
+        texts = [match[1] if match else text for match, text in zip(matches, texts, strict=True)]
+        values = cells.parse_datetimes(texts, self._time_zone, self._format.is_day_first)
+        is_settled = self._format.time_zone and len(set(labels.values())) == 1
+        for index, label in ((index, label) for index, label in labels.items() if not values[index].tzinfo):
+            local = values[index].replace(tzinfo=UTC if label.upper() in ("UTC", "GMT") else self._time_zone)
+            times = (local, local.replace(fold=1), local - timedelta(seconds=1))
+            offsets = {value.utcoffset() or timedelta() for value in times if has_zone_name(value, label)}
+            if len(offsets) == 1:
+                values[index] = local.replace(tzinfo=timezone(offsets.pop()))
+            elif not offsets and not is_settled:
+                problem = (
+                    f"the abbreviation {label} is ambiguous, and {self._time_zone} has {local.tzname()} then"
+                )
+                raise cells.CellError(index, f"{problem}; {ZONE_ADVICE}")
+        return values
 
     def _refuse_partial_offsets(self, role: str, values: list[datetime], others: list[datetime]) -> None:
         """A UTC offset in another cell of the row may or may not apply to a naive value."""
@@ -158,7 +196,7 @@ class TimeColumns:
                     if values[index] == days[neighbour] and values[neighbour].hour == 23:
                         raise self._table.create_error(index, self.column, "write the end of a day as 24:00")
             return values
-        values = self._parse_cells(role, cells.parse_datetimes, self._time_zone, self._format.is_day_first)
+        values = self._parse_cells(role, self._parse_labelled_times)
         for index, (day, value) in enumerate(zip(days, values, strict=False)):
             if day != datetime.combine(value, time()):
                 problem = f"expected only the date of {self._roles[role]}={self._texts[role][index]!r}"
@@ -191,7 +229,6 @@ class TimeColumns:
         return ends
 
     def parse_intervals(self) -> Intervals:
-        """A repeated local time is resolved only if it appears twice in a file in chronological order."""
         if "start" in self._roles:
             values, duration = self._parse_datetimes("start", "date"), 0.0
             self._refuse_hour_ending_starts([value.time() for value in values])
@@ -209,14 +246,18 @@ class TimeColumns:
                 raise InputError(f"{self._table.path}: one end gives no duration; add a `start` column")
             values = [value - timedelta(seconds=duration) for value in end_values]
         first, second = _convert_to_seconds(values, self.get_time_zone(self.column, values))
-        starts, is_repeated, is_ambiguous = first.copy(), first < second, first < second
-        if (np.diff(first[first == second]) >= 0).all():
-            for value in set(first[is_repeated].tolist()):
-                if len(indexes := np.flatnonzero(is_repeated & (first == value))) == 2:
-                    starts[indexes[1]], is_ambiguous[indexes] = second[indexes[1]], False
+        starts, is_ambiguous = _resolve_repeated_times(first, second)
+        is_skipped, is_repeated = first > second, first < second
         if end_values is None:
-            return Intervals(starts, None, first > second, is_repeated, is_ambiguous)
+            return Intervals(starts, None, is_skipped, is_repeated, is_ambiguous)
         early, late = _convert_to_seconds(end_values, self.get_time_zone(self._roles["end"], end_values))
+        if duration:
+            # An end at a clock change is written by the clock before or after it: 02:00 or 03:00 in spring.
+            ends, is_unresolved = _resolve_repeated_times(early, late)
+            _, indexes, counts = np.unique(ends, return_inverse=True, return_counts=True)
+            is_exact = (early <= late) & ~is_unresolved & (counts[indexes] == 1)
+            starts = np.where(is_exact, ends - duration, starts)
+            is_skipped, is_ambiguous = is_skipped & ~is_exact, is_ambiguous & ~is_exact
         ends = np.where(early > starts, early, late)
         # The first of two rows 02:00 to 03:00 ends when the clocks go back, not an hour later.
         ends -= (second - first) * (is_repeated & (starts == first) & (early == late))
@@ -226,11 +267,11 @@ class TimeColumns:
             problem = f"not after start={self._texts['start'][index]!r}"
             raise self._table.create_error(index, self._roles["end"], problem)
         is_repeated |= is_end_ambiguous
-        return Intervals(starts, ends, first > second, is_repeated, is_ambiguous | (ends <= starts))
+        return Intervals(starts, ends, is_skipped, is_repeated, is_ambiguous | (ends <= starts))
 
     def require_exact_starts(self, intervals: Intervals, is_used: BoolArray) -> None:
         for index in np.flatnonzero((intervals.is_skipped | intervals.is_ambiguous) & is_used).tolist():
             problem = f"it occurs twice in {self._time_zone}; list both, oldest first, or add UTC offsets"
             if intervals.is_skipped[index]:
                 problem = f"daylight saving skips this time in {self._time_zone}"
-            raise self._table.create_error(index, self.column, problem)
+            raise self._table.create_error(index, self.column, f"{problem}. For another zone, {ZONE_ADVICE}")

@@ -70,11 +70,15 @@ class LearningConfig(Section, frozen=True):
     false_rejection_probability: Annotated[float, Meta(gt=0, lt=1)] = 0.02
     """Bounds the chance that the concentration filter refuses an honest gradient."""
     corrective_steps: Annotated[int, Meta(ge=0, le=64)] = 2
-    """With 0, the step is not corrected on the simulator. journal/corrective-steps.md gives the gain."""
+    """With 0, the step is not corrected on the simulator.
+
+    journal/decisions/corrective-steps.md gives the gain.
+    """
     fleet_weight: Annotated[float, Meta(ge=0, le=100)] = 1.0
     """Scales the fleet's part of each step. With 0, the learner trains alone.
 
-    A larger value corrects wrong ranges further, but voids the margin: see journal/fleet-influence.md.
+    A larger value corrects wrong ranges further, but voids the margin.
+    See journal/decisions/fleet-influence.md.
     """
     requires_margin: bool = True
     """If False, a cluster also accepts a job without trusted steps, which has no margin under attack."""

@@ -1,13 +1,16 @@
 """Reading a job that any release has stored. A user's scenario is read strictly instead."""
 
 import sys
+from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec import inspect
+from msgspec.structs import replace
 
-from fleetgrad.config.environment import BUILDINGS
+from fleetgrad.config.environment import BUILDINGS, FileFormat
 from fleetgrad.config.scenario import JobConfig
+from fleetgrad.config.tables import read_table
 
 
 def _drop_unknown_keys(value: Any, schema: inspect.Type) -> Any:
@@ -43,3 +46,24 @@ def migrate_job(table: dict[str, Any]) -> JobConfig:
         table["environment"] = environment | {"reward": {}, "simulator": simulator}
     known_table = _drop_unknown_keys(table, inspect.type_info(JobConfig))
     return msgspec.convert(known_table, JobConfig)
+
+
+def pin_file_formats(config: JobConfig) -> JobConfig:
+    """Add the options that read a job's files as the releases before 0.5.0 did, which stored only the paths.
+
+    They read prices per kWh, times in the job's zone, and no other column. Later jobs store parsed values.
+    """
+    if (calendar := config.environment.calendar) is None:
+        return config
+
+    def create_format(path: str, names: list[str]) -> FileFormat:
+        columns = read_table(Path(path), names[:2]).columns if path else {}
+        return FileFormat(ignored_columns=tuple(columns.keys() - names), time_zone=calendar.time_zone)
+
+    pinned = replace(
+        calendar,
+        price_unit="$/kWh",
+        tariff_format=create_format(calendar.tariff_file, ["start", "price"]),
+        events_format=create_format(calendar.events_file, ["start", "end", "announced"]),
+    )
+    return replace(config, environment=replace(config.environment, calendar=pinned))

@@ -1,6 +1,7 @@
 """The files that `fleetgrad cluster init` writes: one per replica, administrator and fleet."""
 
 import contextlib
+import enum
 import ipaddress
 from pathlib import Path
 from typing import Annotated, Literal
@@ -11,7 +12,10 @@ from fleetgrad.config.files import Section, convert_table, read_toml
 from fleetgrad.errors import InputError
 
 REPLICA_COUNTS = (3, 5)
+"""Of a new cluster. `cluster add` and `cluster remove` pass through the even counts."""
+MIN_REPLICA_COUNT, MAX_REPLICA_COUNT = 2, 5
 MAX_GATEWAY_WORKER_COUNT = 32
+DEFAULT_RETENTION_DAYS = 30.0
 DEFAULT_ELECTION_TIMEOUT_MS = 500
 WILDCARD_HOSTS = ("0.0.0.0", "::")
 INITIAL_ARCHIVE_NAME = "initial-archive-{cluster_id}.sqlite"
@@ -29,6 +33,10 @@ def is_loopback_host(host: str) -> bool:
     with contextlib.suppress(ValueError):
         return ipaddress.ip_address(host).is_loopback
     return host == "localhost"
+
+
+def compute_majority(count: int) -> int:
+    return count // 2 + 1
 
 
 class ReplicaEndpoints(Section, frozen=True):
@@ -51,6 +59,40 @@ class ReplicaEndpoints(Section, frozen=True):
         return format_url(self.host, port, scheme)
 
 
+class ReplicaPhase(enum.StrEnum):
+    JOINING = "joining"
+    ACTIVE = "active"
+    LEAVING = "leaving"
+    REMOVED = "removed"
+
+
+class ReplicaRecord(msgspec.Struct, frozen=True):
+    """The replica grants leases only from a head of the log in [`first_index`, `end_index`)."""
+
+    address: ReplicaEndpoints
+    phase: ReplicaPhase = ReplicaPhase.ACTIVE
+    first_index: int = 0
+    end_index: int | None = None
+
+
+class Membership(msgspec.Struct, frozen=True):
+    """Every replica that a cluster has had. `coordinator.membership` has the transitions."""
+
+    version: int
+    """0 for the replicas with which the cluster was created, which only their files list."""
+    records: tuple[ReplicaRecord, ...]
+
+    def get_phase(self, name: str) -> ReplicaPhase | None:
+        return next((record.phase for record in self.records if record.address.name == name), None)
+
+    def list_names(self, *phases: ReplicaPhase) -> list[str]:
+        return [record.address.name for record in self.records if record.phase in phases]
+
+    def list_addresses(self) -> list[ReplicaEndpoints]:
+        """Omit the removed replicas."""
+        return [record.address for record in self.records if record.phase is not ReplicaPhase.REMOVED]
+
+
 class ReplicaConfig(Section, frozen=True):
     """The contents of `replica.toml`."""
 
@@ -58,22 +100,34 @@ class ReplicaConfig(Section, frozen=True):
     listen_host: str
     gateway_worker_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_GATEWAY_WORKER_COUNT)]
     replicas: tuple[ReplicaEndpoints, ...]
+    """In the file, the replicas at the time when it was written. See `apply_membership`."""
     data_directory: str = "data"
     credentials_directory: str = "credentials"
     election_timeout_ms: Annotated[int, msgspec.Meta(ge=100, le=50_000)] = DEFAULT_ELECTION_TIMEOUT_MS
     """The longest election timeout of any etcd member: at least five round trips between replicas."""
     retained_entry_count: Annotated[int, msgspec.Meta(ge=1)] = 128
     """The number of entries that stay in etcd after a majority of archives have synced them."""
+    retention_days: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = DEFAULT_RETENTION_DAYS
+    """The archive keeps the rounds of this many days. Older ones are only in the repository."""
+    trusts_directory_repository: bool = False
+    """Lets a directory hold the only copy of old rounds. It bounds the archive, but is off because a
+    directory may be on one disk. Set it for a replicated one (journal/decisions/bounded-archive.md)."""
     format_version: Literal[1] = 1
     cluster_id: OptionalHex128 = ""
     """See `storage.cluster_id`. Empty if a release before 0.7.0 created or restored the cluster."""
     server_key_digest: OptionalHex128 = ""
     """Empty like `cluster_id`. The replica then compares its server key with those of its peers."""
+    membership: Membership | None = None
+    """Only `apply_membership` sets it."""
 
     def __post_init__(self) -> None:
         names = [replica.name for replica in self.replicas]
-        if len(names) not in REPLICA_COUNTS or len(set(names)) != len(names):
-            raise ValueError(f"replicas={names} must be 3 or 5 distinct names")
+        if not MIN_REPLICA_COUNT <= len(self.active_names) <= MAX_REPLICA_COUNT or len(set(names)) < len(
+            names
+        ):
+            raise ValueError(
+                f"replicas={names} must be {MIN_REPLICA_COUNT} to {MAX_REPLICA_COUNT} distinct names"
+            )
         if self.name not in names:
             raise ValueError(f"name={self.name!r} is not one of replicas={names}")
         if len(self.address.gateway_ports) != self.gateway_worker_count:
@@ -91,8 +145,47 @@ class ReplicaConfig(Section, frozen=True):
         return tuple(replica for replica in self.replicas if replica.name != self.name)
 
     @property
+    def active_names(self) -> list[str]:
+        return [r.name for r in self.replicas if self.get_phase(r.name) is ReplicaPhase.ACTIVE]
+
+    @property
+    def inactive_names(self) -> list[str]:
+        return [replica.name for replica in self.replicas if replica.name not in self.active_names]
+
+    @property
     def majority_count(self) -> int:
-        return len(self.replicas) // 2 + 1
+        """Of the active replicas. etcd's quorum is never smaller."""
+        return compute_majority(len(self.active_names))
+
+    def get_phase(self, name: str) -> ReplicaPhase:
+        """A name that is missing from the record belongs to a later one."""
+        return (
+            (self.membership.get_phase(name) or ReplicaPhase.JOINING)
+            if self.membership
+            else ReplicaPhase.ACTIVE
+        )
+
+    def has_left(self, name: str) -> bool:
+        return self.get_phase(name) in (ReplicaPhase.LEAVING, ReplicaPhase.REMOVED)
+
+    def resolve_membership(self, membership: Membership | None) -> Membership:
+        """The file's addresses replace the record's, so that `cluster move` works without a quorum."""
+        if membership is None:
+            return Membership(0, tuple(map(ReplicaRecord, self.replicas)))
+        addresses = {replica.name: replica for replica in self.replicas}
+        records = (
+            msgspec.structs.replace(record, address=addresses.get(record.address.name, record.address))
+            for record in membership.records
+        )
+        return Membership(membership.version, tuple(records))
+
+    def apply_membership(self, membership: Membership | None) -> "ReplicaConfig":
+        """Return the configuration with this replica, and the others of `State.membership` that remain."""
+        if membership is None:
+            return self
+        addresses = self.resolve_membership(membership).list_addresses()
+        replicas = tuple(dict.fromkeys([*addresses, self.address]))
+        return msgspec.structs.replace(self, replicas=replicas, membership=membership)
 
     @property
     def data_path(self) -> Path:
@@ -116,15 +209,21 @@ class ReplicaConfig(Section, frozen=True):
         return self.data_path / "marker.json"
 
     @property
-    def device_reports_path(self) -> Path:
-        return self.data_path / "device-reports"
+    def devices_path(self) -> Path:
+        """Its log indexes are valid only for this cluster."""
+        return self.data_path / f"devices-{self.cluster_id}"
 
-    def get_worker_reports_path(self, worker_index: int) -> Path:
-        return self.data_path / f"gateway-{worker_index}-reports"
+    @property
+    def session_keys_path(self) -> Path:
+        return self.devices_path / "session-keys"
 
     @property
     def releases_path(self) -> Path:
         return self.data_path / "releases.json"
+
+    @property
+    def repository_contact_path(self) -> Path:
+        return self.data_path / "repository-contact.json"
 
     @property
     def etcd_path(self) -> Path:
@@ -166,6 +265,10 @@ class Endpoints(Section, frozen=True):
     """The X25519 public key, in hexadecimal."""
     replicas: tuple[AgentEndpoint, ...]
     format_version: Literal[1] = 1
+    key_generation: int | msgspec.UnsetType = msgspec.UNSET
+    root_public_key: str | msgspec.UnsetType = msgspec.UNSET
+    fleet_id: str | msgspec.UnsetType = msgspec.UNSET
+    """These three are absent until the cluster has a root key."""
 
 
 class ClusterLayout(msgspec.Struct, frozen=True):
@@ -180,6 +283,14 @@ class ClusterLayout(msgspec.Struct, frozen=True):
     @property
     def authority_path(self) -> Path:
         return self.directory / "authority"
+
+    @property
+    def recovery_key_path(self) -> Path:
+        return self.authority_path / "recovery.key"
+
+    @property
+    def root_key_path(self) -> Path:
+        return self.authority_path / "root.key"
 
     @property
     def endpoints_path(self) -> Path:
@@ -208,6 +319,10 @@ def load_administrator_config(path: Path) -> AdministratorConfig:
     if path.is_dir():
         file_path = path / "administrator.toml"
         path = file_path if file_path.exists() else ClusterLayout(path).administrator_config_path
+    elif not path.exists() and (path.parent.parent / "administrator.toml").exists():
+        raise InputError(
+            f"directory={path.parent.parent} is an operator's; this command needs the cluster directory"
+        )
     config = convert_table(read_toml(path), AdministratorConfig, str(path))
     return msgspec.structs.replace(
         config, credentials_directory=_resolve_directory(path, config.credentials_directory)

@@ -1,58 +1,72 @@
-"""The time zones that a header, a title or a cell of an export states."""
+"""Names of time zones in an export.
+
+Invariant: text outside the table never supplies a zone. If it names another zone than the one in which the
+times would be read, the file is refused until its format sets `time_zone`.
+"""
 
 import re
 from datetime import datetime, timedelta
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
 
-ZONE_WORD = r"(?:utc|gmt|(?:a[kecw]|nz|[aecmphbijk])[sdp]t|[cew]es?t|[ecmp]t|mes?z)"
-REGION = "(?:pacific|mountain|central|eastern)"
+ZONE_WORD = r"(?:utc|gmt|(?:a[kecw]|nz|sa|[aecmphbijkn])[sdp]t|[cew]es?t|[ecmp]t|mes?z|msk|hkt|sgt|brt|wib)"
+REGION = "(?:pacific|mountain|central|eastern|atlantic)"
 _OFFSET = r"(?:utc|gmt) ?([+\u2212\u2013-]) ?(\d\d?):?(\d\d)?"
 EXPLICIT_ZONE = (
     rf"\b(?:(?i:{_OFFSET}|utc|gmt|zulu|universal time|greenwich mean|central european|{REGION} (?:\w+ )?time"
-    r"|standard time)|(?-i:(?:A[KECW]|NZ|[AECMPHBIJK])[SD]T|[ECMP]PT|[CE]ES?T|MES?Z"
+    r"|standard time)|(?-i:(?:A[KECW]|NZ|SA|[AECMPHBIJKN])[SD]T|[ECMP]PT|[CE]ES?T|MES?Z|MSK|HKT|SGT|BRT|WIB"
     r"|(?:Africa|America|Asia|Atlantic|Australia|Canada|Etc|Europe|Indian|Pacific|US)/[\w/+-]+))\b"
 )
 """A zone in any context, unlike CT or West. Polars evaluates it too, and has no lookaround."""
+_ANY_ZONE = rf"{EXPLICIT_ZONE}|(?i:\b(?:{ZONE_WORD}|{REGION})\b)"
 _BARE_OFFSET = r"(?i)(?<![\w:/])(?<!\d )(?<!utc )(?<!gmt )([+\u2212\u2013-]\d\d:?\d\d)\b(?![:/.-]\d)"
-_ZONE_SETTING = r"(?i)\b(?:time.?zone|tz|time offset)\"?\s*[:=,;\t][\s\",;]*([^\",;\t]*\w)"
+_ZONE_SETTING = r"(?i)\b(?:time.?zone|tz|time offset)\"?\s*[:=,;\t][\s\",;]*+(?!.*local)([^\",;\t]*\w)"
+_CONJUNCTION = r"(?i)(?:[ ,/&()-]|\b(?:or|and|in winter|in summer)\b)*"
+
+ZoneNames = tuple[str, ...]
+"""Adjacent names, which describe one zone: `EST/EDT`, or `America/New_York (EST)`."""
 
 
-def find_header_zones(header: str) -> set[str]:
+def _find_zones(text: str, pattern: str) -> set[ZoneNames]:
+    zones, end = list[ZoneNames](), 0
+    for match in re.finditer(pattern, text):
+        is_adjacent = zones and re.fullmatch(_CONJUNCTION, text[end : match.start()])
+        zones.append(
+            (*(zones.pop() if is_adjacent and match[0].lower() != "standard time" else ()), match[0])
+        )
+        end = match.end()
+    return set(zones)
+
+
+def find_header_zones(header: str) -> set[ZoneNames]:
     text = header if re.search(r"[a-z]/[A-Z]", header) else header.replace("_", " ")  # as in America/New_York
-    text = re.sub(r"(?i)(?<=\w)(?=utc|gmt)", " ", text)  # as in HourUTC
-    text = re.sub(_BARE_OFFSET, r" UTC\1", text)
-    return {match[0] for match in re.finditer(rf"{EXPLICIT_ZONE}|(?i:\b(?:{ZONE_WORD}|{REGION})\b)", text)}
+    text = re.sub(r"(?i)(?<=\w)(?=(utc|gmt)(?![a-z]))", " ", text)  # as in HourUTC
+    return _find_zones(re.sub(_BARE_OFFSET, r" UTC\1", text), _ANY_ZONE)
 
 
-def find_title_zones(title: str) -> set[str]:
-    """A customer's name and address state no zone. A line about times may use a short form.
+def find_outside_zones(title: str, footer: str) -> set[ZoneNames]:
+    """A customer's name, an address and a footer's timestamp name no zone of the rows.
 
-    An unknown value after "Time zone:" is returned as it is, and matches no zone.
+    A line about times may use a short form. An unknown value after "Time zone:" matches no zone.
     """
-    zones: set[str] = set()
-    # In "(UTC-05:00) Eastern Time", the offset is that of standard time, and the name is the zone.
-    title = re.sub(rf"(?i)\({_OFFSET}\) (?={REGION} time)", "", title)
-    title = re.sub(rf"(?i)\b({REGION}(?: time)?) \([+-][\d:]+/[+-][\d:]+\)", r"\1", title)
-    for line in title.splitlines():
+    zones: set[ZoneNames] = set()
+    footer = re.sub(rf"(:\d\d|\d ?[AP]M) ?\(?{EXPLICIT_ZONE}", "", footer)
+    for line in f"{title}\n{footer}".splitlines():
         if re.search(r"(?i)\b(times|timestamps|time.?zone|tz|time offset)\b", line):
-            values = [value for value in re.findall(_ZONE_SETTING, line) if "local" not in value.lower()]
-            zones |= find_header_zones(line) or set(values)
-        elif not re.match(r"(?i)\W*(\w+ )?(name|address)\b", line):
-            zones |= {match[0] for match in re.finditer(EXPLICIT_ZONE, line)}
+            zones |= find_header_zones(line) or {(value,) for value in re.findall(_ZONE_SETTING, line)}
+        elif not re.match(r"(?i)\W*(\w+ )?(name|address|number)\b", line):
+            zones |= _find_zones(line, EXPLICIT_ZONE)
     return zones
 
 
-def is_in_zone(time: datetime, zone: str) -> bool:
-    """Whether the aware `time` is written in `zone`, which `find_header_zones` or `find_title_zones` gave."""
-    text, abbreviation = zone.lower(), str(time.tzname()).lower()
+def has_zone_name(time: datetime, name: str) -> bool:
+    """Whether `name` describes the zone of the aware `time`, at that time."""
+    text, abbreviation = re.sub("^me(s?)z$", r"ce\1t", name.lower()), str(time.tzname()).lower()
     if match := re.fullmatch(_OFFSET, text):
-        sign, hours, minutes = match.groups("0")
-        return time.utcoffset() == timedelta(hours=int(hours), minutes=int(minutes)) * (
-            1 if sign == "+" else -1
-        )
-    if "/" in zone:
+        offset = timedelta(hours=int(match[2]), minutes=int(match[3] or 0))
+        return time.utcoffset() == (offset if match[1] == "+" else -offset)
+    if "/" in name:
         try:
-            return time.utcoffset() == time.replace(tzinfo=ZoneInfo(zone)).utcoffset()
+            return time.utcoffset() == time.replace(tzinfo=ZoneInfo(name)).utcoffset()
         except (ZoneInfoNotFoundError, ValueError, OSError):
             return False
     if text == "standard time":
@@ -62,14 +76,13 @@ def is_in_zone(time: datetime, zone: str) -> bool:
     if re.fullmatch(rf"{REGION}.*|[ecmp]p?t", text):
         seasons = "s" if "standard" in text else "d" if "daylight" in text else "sd"
         return re.fullmatch(f"{text[0]}[{seasons}]t", abbreviation) is not None
-    return (
-        not time.utcoffset() if re.match("utc|gmt|zulu|universal|greenwich", text) else text == abbreviation
+    is_utc = re.match("utc|gmt|zulu|universal|greenwich", text)
+    return not time.utcoffset() if is_utc else text == abbreviation
+
+
+def is_in_zone(time: datetime, names: ZoneNames) -> bool:
+    """Whether one of `names` describes the zone of `time` at that time, and each does in some season."""
+    times = (time, time.replace(month=1, day=1), time.replace(month=7, day=1))
+    return any(has_zone_name(time, name) for name in names) and all(
+        any(has_zone_name(value, name) for value in times) for name in names
     )
-
-
-def find_seasonal_pairs(text: str, time: datetime) -> set[str]:
-    """Return both abbreviations of the zone of `time` if `text` has them as a pair, such as EST/EDT."""
-    first, second = (str(time.replace(month=month, day=1).tzname()) for month in (1, 7))
-    pairs = (map(re.escape, pair) for pair in ((first, second), (second, first)))
-    pattern = "|".join("(?: in winter| in summer)? ?(?:[/&-]|or|and) ?".join(pair) for pair in pairs)
-    return {first, second} if re.search(rf"(?i)\b(?:{pattern})\b", text) else set()

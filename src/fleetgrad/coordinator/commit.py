@@ -18,6 +18,7 @@ from fleetgrad.coordinator.entries import ChainError, Enrolment, EntryBody, Roun
 from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.coordinator.pauses import create_automatic_pause, create_planned_entry
 from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.coordinator.promotion import create_resumption
 from fleetgrad.coordinator.rotation import create_rotation_change
 from fleetgrad.coordinator.rounds import RoundResult, compute_round, remove_replaced_keys
 from fleetgrad.coordinator.slots import SlotAssigner
@@ -67,6 +68,8 @@ class ClockReading(NamedTuple):
     unix_time: float
     next_close_seconds: float
     """Fleet seconds from now to the close of the next round."""
+    elapsed_seconds: float = 0.0
+    """Since the driver saw the previous round committed, on a clock that cannot be set."""
 
 
 class AppendOutcome(enum.Enum):
@@ -105,7 +108,7 @@ def commit_round(
     """End with the committed round, or with None if this attempt is obsolete or the round stays open."""
     pulled = committed.state
     candidates: list[Candidate] = yield PullCandidates(pulled)
-    while planned_body := create_planned_entry(committed):
+    while planned_body := create_resumption(committed) or create_planned_entry(committed):
         if not (yield from _append_body(committed, committed.state.head_index, planned_body)):
             return None
     if not _has_same_candidates(pulled, committed.state):
@@ -185,7 +188,9 @@ def _append_body(
         if isinstance(body, Round):
             if state.head_index > parent_index and _has_replaced_key(committed, body, candidates):
                 return 0
-            body = replace(body, next_close_seconds=reading.next_close_seconds)
+            body = replace(
+                body, next_close_seconds=reading.next_close_seconds, elapsed_seconds=reading.elapsed_seconds
+            )
         parent_index, index = state.head_index, state.head_index + 1
         data = create_entry(state, body, reading.unix_time)
         outcome = AppendOutcome.UNKNOWN

@@ -1,6 +1,6 @@
 """The read interface to committed state, which `storage.archive.Archive` implements."""
 
-from collections.abc import Collection, Generator, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple, Protocol
 
 from fleetgrad.coordinator.entries import Entry, Round
@@ -28,8 +28,8 @@ class CommittedState(Protocol):
 
     def iterate_entries(self, first_index: int, last_index: int) -> Iterator[Entry]: ...
 
-    def iterate_admin_entries(self) -> Iterator[Entry]:
-        """Yield the entries that are not rounds, newest first."""
+    def iterate_admin_entries(self, *body_types: type) -> Iterator[Entry]:
+        """Yield the entries that are not rounds, newest first. With `body_types`, no other entry is read."""
 
     def iterate_rounds(self, first_round: int) -> Iterator[Round]: ...
 
@@ -50,10 +50,13 @@ class CommittedState(Protocol):
     def find_decision(self, agent_index: int, sequence: int) -> Decision | None: ...
 
     def find_decided_keys(self, keys: Sequence[tuple[int, int]]) -> set[tuple[int, int]]:
-        """Return those of the (agent_index, sequence) `keys` that have a decision."""
+        """Return those of the (agent_index, sequence) `keys` that have a decision, or are expired."""
 
-    def iterate_sequences(self, agent_index: int) -> Generator[int, None, None]:
-        """Yield the agent's decided sequence numbers, highest first. Close it to end the read."""
+    def is_cached_lookup(self, agent_index: int, sequence: int) -> bool:
+        """Return False if `find_decision` may have to search old rounds."""
+
+    def iterate_used_ranges(self, agent_index: int) -> Iterator[tuple[int, int]]:
+        """Yield (last, first) of ranges that cover the agent's decided and expired numbers, descending."""
 
     def find_rollback_version(self) -> int:
-        """Return the version that the latest rollback or restore created, or 0. It scans all versions."""
+        """Return the version that the latest rollback or restore created, or 0."""

@@ -9,9 +9,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.manifest import decode_manifest_table
-from fleetgrad.coordinator.slots import SlotAssigner, Window
+from fleetgrad.coordinator.slots import SlotAssigner, SlotSpan, Window, create_window_table
 from fleetgrad.protocol.messages import OutcomeCode
 
 _MAX_SEARCHED_ROUNDS = 480
@@ -26,21 +27,23 @@ class ExpectedAgents(NamedTuple):
     """Those of them that have a slot in the open span. Empty if no row has ever been decided."""
 
 
-def find_expected_agents(committed: CommittedState, slots: SlotAssigner, active_count: int) -> ExpectedAgents:
-    """Draw the slots of the last `active_count` agents that had a row before each open window."""
+def find_expected_agents(
+    committed: CommittedState, slots: SlotAssigner, span: SlotSpan, active_count: int
+) -> ExpectedAgents:
+    """Draw the slots of the last `active_count` agents that had a row before each window of `span`."""
     state, quarantined = committed.state, committed.list_quarantined()
     first_round, found_count = state.windows[0].first_round, active_count
     expected_agents: set[int] = set()
     for window in state.windows:
-        if window.last_round < state.first_open_round:
+        if window.last_round < span.first_round:
             continue
         end_round = _find_decision_end(committed, window.first_round)
         agents = find_recent_agents(committed, first_round, end_round, active_count, quarantined)
         if agents or end_round > _MAX_SEARCHED_ROUNDS:
             found_count = min(found_count, len(agents))
-        for slot_round, agent_indexes in _group_agents_by_slot(slots, agents, window).items():
-            if state.first_open_round <= slot_round <= state.round_index:
-                expected_agents.update(agent_indexes)
+        agent_indexes, slot_rounds = _draw_slot_rounds(slots, agents, window)
+        has_slot = (span.first_round <= slot_rounds) & (slot_rounds <= span.last_round)
+        expected_agents.update(agent_indexes[has_slot].tolist())
     return ExpectedAgents(found_count, frozenset(expected_agents))
 
 
@@ -73,10 +76,8 @@ def find_recent_agents(
 
 
 @lru_cache(maxsize=2)
-def _group_agents_by_slot(
+def _draw_slot_rounds(
     slots: SlotAssigner, agents: frozenset[int], window: Window
-) -> dict[int, list[int]]:
-    groups: dict[int, list[int]] = {}
-    for agent_index in agents:
-        groups.setdefault(slots.draw_slot_round(agent_index, window), []).append(agent_index)
-    return groups
+) -> tuple[IntArray, IntArray]:
+    agent_indexes = np.fromiter(agents, np.int64, len(agents))
+    return agent_indexes, slots.draw_slot_rounds(agent_indexes, create_window_table([window]))[:, 0]

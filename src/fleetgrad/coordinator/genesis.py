@@ -3,7 +3,7 @@
 import msgspec
 
 from fleetgrad.config.scenario import JobConfig
-from fleetgrad.coordinator.entries import Genesis, Rollout
+from fleetgrad.coordinator.entries import LOG_FORMAT, Genesis, Rollout
 from fleetgrad.coordinator.job import create_device_settings
 from fleetgrad.coordinator.job_inputs import capture_job
 from fleetgrad.coordinator.slots import choose_first_window_rounds
@@ -12,10 +12,10 @@ from fleetgrad.learning.imitation import create_initial_coefficients
 from fleetgrad.policy.update_codec import encode_update
 
 
-def create_genesis_entry(job: JobConfig, unix_time: float = 0.0, rollout: Rollout | None = None) -> bytes:
+def create_genesis(job: JobConfig, rollout: Rollout | None = None) -> Genesis:
     job, inputs, task, basis = capture_job(job)
     config = job.coordinator
-    genesis = Genesis(
+    return Genesis(
         msgspec.json.encode(job),
         basis.spec,
         config,
@@ -23,6 +23,10 @@ def create_genesis_entry(job: JobConfig, unix_time: float = 0.0, rollout: Rollou
         job_inputs=msgspec.msgpack.encode(inputs),
         device_settings=create_device_settings(job, inputs.action_std),
         rollout=rollout,
+        log_format=LOG_FORMAT,
         initial_update=encode_update(create_initial_coefficients(job.policy, basis, task).blocks),
     )
-    return create_entry(None, genesis, unix_time)
+
+
+def create_genesis_entry(job: JobConfig, unix_time: float = 0.0, rollout: Rollout | None = None) -> bytes:
+    return create_entry(None, create_genesis(job, rollout), unix_time)

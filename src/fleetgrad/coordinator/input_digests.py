@@ -2,6 +2,7 @@
 
 import hashlib
 
+import msgspec
 import safetensors.numpy
 
 from fleetgrad.envs.buildings.calendar import Calendar
@@ -22,6 +23,8 @@ def compute_file_digests(encoded_calendar: bytes, nameplates: bytes) -> dict[str
         for name, changes in (("tariff", calendar.price_changes), ("events", calendar.event_changes)):
             if changes is not None:
                 contents[name] += changes.tobytes()
+        if calendar.event_records:
+            contents["event_columns"] = msgspec.msgpack.encode(calendar.event_records)
     if nameplates:
         contents["environment.simulator.nameplates"] = nameplates
     return {name: compute_digest(data) for name, data in contents.items()}

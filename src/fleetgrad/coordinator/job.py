@@ -15,6 +15,7 @@ from fleetgrad.config.migration import has_distorted_default_simulator, migrate_
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import ChainError, Entry, Genesis, JobPart, JobUpdate, hash_job
+from fleetgrad.envs.code_digests import list_changed_modules
 from fleetgrad.envs.probe import find_probe_difference, omit_simulator
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.episode_source import ObservationField
@@ -32,7 +33,7 @@ _FIXED_PREFIXES = (
     "observation_keys",
 )
 """Devices are provisioned with these. `policy.action_std` is the exception, since replies carry it."""
-GRADIENT_NEUTRAL_PREFIXES = ("learning.", "environment.simulator")
+GRADIENT_NEUTRAL_PREFIXES = ("learning.", "event_columns", "environment.simulator")
 _OPTION_PREFIXES = ("environment.options.", "environment.simulator_options.")
 """An option that is None differs from an omitted one."""
 
@@ -57,6 +58,8 @@ class JobInputs(msgspec.Struct, frozen=True):
     """From `detect_error_growth`."""
     observation_keys: list[str] | None = None
     """Of a Gymnasium observation space, in the order of flattening. None before release 0.7.0."""
+    code_digests: dict[str, str] = msgspec.field(default_factory=dict)
+    """From `compute_code_digests`. Empty before release 0.8.0."""
 
 
 class Job(msgspec.Struct, frozen=True):
@@ -118,7 +121,7 @@ def read_job(committed: CommittedState) -> Job:
 
 def find_job_part(committed: CommittedState, data: bytes) -> Entry | None:
     """Return the entry with `data` among the parts of the current job and of later, unfinished uploads."""
-    for entry in committed.iterate_admin_entries():
+    for entry in committed.iterate_admin_entries(JobUpdate, JobPart):
         if isinstance(entry.body, JobUpdate):
             parts = map(create_entry_reader(committed), entry.body.part_indexes)
             return next((part for part in parts if part.body == JobPart(data)), None)
@@ -173,7 +176,9 @@ def list_job_changes(old: Job, new: Job) -> list[str]:
     if None not in (old_keys, new_keys) and old_keys != new_keys:
         changes.append(f"observation_keys: {old_keys} -> {new_keys}")
     is_unexplained = all(change.startswith((*GRADIENT_NEUTRAL_PREFIXES, "policy.")) for change in changes)
-    if is_unexplained and old.inputs and new.inputs:
+    if old.inputs and new.inputs and list_changed_modules(old.inputs.code_digests, new.inputs.code_digests):
+        changes.append("environment code")
+    elif is_unexplained and old.inputs and new.inputs:
         if old.inputs.probe and new.inputs.probe:
             probes = [decode_probe(old.inputs.probe), decode_probe(new.inputs.probe)]
             if any(change.startswith("environment.") for change in changes):

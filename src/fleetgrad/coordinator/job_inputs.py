@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fleetgrad.config.environment import BUILDINGS, EnvironmentConfig
 from fleetgrad.config.fedpg_br import check_cluster_algorithm
 from fleetgrad.config.intervals import load_time_zone
+from fleetgrad.config.migration import pin_file_formats
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.input_digests import compute_digest, compute_file_digests
 from fleetgrad.coordinator.job import (
@@ -27,6 +28,7 @@ from fleetgrad.coordinator.job import (
 )
 from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
 from fleetgrad.envs.buildings.task import BuildingTask
+from fleetgrad.envs.code_digests import compute_code_digests, list_changed_modules
 from fleetgrad.envs.description import describe_task
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.probe import detect_error_growth, find_probe_difference, run_probe
@@ -128,6 +130,7 @@ def _capture_inputs(config: JobConfig, calendar: Calendar | None, task: Task, ba
         nameplates=_encode_nameplates(task),
         has_error_growth=detect_error_growth(task),
         observation_keys=getattr(task, "observation_keys", None),
+        code_digests=compute_code_digests(config.environment.name, task),
     )
     return LoadedJob(config, inputs, task, basis)
 
@@ -241,7 +244,7 @@ def load_job(job: Job, spec: PolicySpec) -> LoadedJob:
     """
     config, inputs = job.config, job.inputs
     if inputs is None:
-        return capture_job_update(config, job, spec)
+        return capture_job_update(pin_file_formats(config), job, spec)
     calendar = _load_calendar(inputs)
     nameplates = Nameplate(**safetensors.numpy.load(inputs.nameplates)) if inputs.nameplates else None
     environment = apply_scaling(config.environment, list(inputs.observation_schema.values()))
@@ -257,4 +260,7 @@ def load_job(job: Job, spec: PolicySpec) -> LoadedJob:
             difference := find_probe_difference(*probes, detect_error_growth(task))
         ):
             raise EnvironmentMismatchError(config, difference)
+    code_digests = compute_code_digests(environment.name, task, inputs.code_digests)
+    if module_names := list_changed_modules(inputs.code_digests, code_digests):
+        raise EnvironmentMismatchError(config, f"the source of modules={module_names} has another digest")
     return LoadedJob(config, inputs, task, load_basis(inputs, spec))

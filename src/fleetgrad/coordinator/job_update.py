@@ -4,6 +4,8 @@ import msgspec
 import safetensors.numpy
 from msgspec.structs import replace
 
+from fleetgrad.config.environment import BUILDINGS
+from fleetgrad.config.safety import check_job_safety
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import JobUpdate, Step, hash_job
@@ -59,6 +61,27 @@ def _check_inputs(config: JobConfig, inputs: JobInputs, current: JobInputs | Non
         omit_simulator(decode_probe(inputs.probe))  # every later update reads it
 
 
+def _check_log_format(config: JobConfig, log_format: int) -> None:
+    if log_format > 1:
+        return
+    environment = config.environment
+    is_set_by_key = {
+        "fitted_mass_factor": environment.fitted_mass_factor,
+        "simulator.outdated_programme": environment.simulator.outdated_programme,
+        **{
+            f"simulator.ranges.{name}": environment.name == BUILDINGS and name in environment.simulator.ranges
+            for name in ("other_tariff_probability", "other_event_probability")
+        },
+    }
+    for key, is_set in is_set_by_key.items():
+        if is_set:
+            raise InputError(f"environment.{key} is set; upgrade every replica to 0.8.0 first")
+    calendar = environment.calendar
+    for file_format in (calendar.tariff_format, calendar.events_format) if calendar else ():
+        if not all(isinstance(value, str) for value in file_format.select.values()):
+            raise InputError(f"select={file_format.select} has a list; upgrade every replica to 0.8.0 first")
+
+
 def create_job_update(
     committed: CommittedState,
     job_json: bytes,
@@ -81,9 +104,12 @@ def create_job_update(
         check_environment_name(*(c.environment.name for c in (config, current.config, first_config)))
         changes = list_job_changes(current, Job(config, inputs))
         check_job_changes(changes)
+        _check_log_format(config, state.log_format)
         _check_inputs(config, inputs, current.inputs, state.spec)
     except (msgspec.DecodeError, safetensors.SafetensorError, LookupError) as error:
         raise InputError(f"the uploaded job is invalid: {error}") from error
+    if not is_migration:
+        check_job_safety(replace(config, coordinator=state.config))
     # Without committed inputs, nothing shows whether an operator's files are those of the earlier gradients.
     keeps_gradients = is_migration or (
         current.inputs is not None and all(c.startswith(GRADIENT_NEUTRAL_PREFIXES) for c in changes)

@@ -59,3 +59,7 @@ class Decision(NamedTuple):
     code: OutcomeCode
     version: int
     """The version that absorbed the submission, or 0 if it was refused."""
+
+
+EXPIRED_DECISION = Decision(b"", OutcomeCode.STALE, 0)
+"""For a key that no round may decide any more, and whose decision, if it had one, is no longer retained."""

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import ChainError, OperatorPause, Rollback, RollbackPlan
-from fleetgrad.coordinator.rollback import RESTORE_REASON, create_rollback, is_chosen_rollback
+from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.learning.interface import StepResult
@@ -27,6 +27,8 @@ def get_lasting_pause_reason(state: State) -> str:
 
 def get_pause_reason(state: State) -> str:
     """A lasting pause or its end shows at once, before a round records it."""
+    if state.fence_reason:
+        return f"fenced: {state.fence_reason}"
     has_ended = state.pause_reason.startswith((_OPERATOR_PREFIX, AUTOMATIC_PAUSE_PREFIX))
     return get_lasting_pause_reason(state) or ("" if has_ended else state.pause_reason)
 
@@ -73,7 +75,7 @@ def create_planned_entry(committed: CommittedState) -> Rollback | OperatorPause 
             is_due = plan.resume_round is not None and state.round_index >= plan.resume_round
             return OperatorPause("", plan) if is_due and not is_replaced else None
         if isinstance(entry.body, Rollback):
-            is_restored |= entry.body.reason == RESTORE_REASON
-            is_rolled_back |= is_chosen_rollback(entry.body)
+            is_restored |= entry.is_restore
+            is_rolled_back |= not entry.is_restore or bool(entry.body.step.update)
         is_replaced |= isinstance(entry.body, OperatorPause)
     return None

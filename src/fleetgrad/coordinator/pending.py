@@ -1,17 +1,23 @@
 """The submissions that one gateway holds until a round decides them. Losing them loses only time."""
 
-from collections.abc import Callable
+import os
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
+from fleetgrad.arrays import BoolArray, IntArray
 from fleetgrad.protocol.messages import OutcomeCode, Submission
 
 MAX_PENDING_PER_AGENT = 4
 MAX_PENDING_AGENTS = 200_000
+MAX_UNSAMPLED_AGENTS = 5000
+"""A gateway that holds this many agents' submissions takes no more from agents without a sampled slot."""
 
 
 class Candidate(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """A pending submission as the learner sees it."""
+    """A pending submission, or an invitation, as the learner sees it."""
 
     agent_index: int
     sequence: int
@@ -25,6 +31,8 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_quarantined: bool = False
     """True if it arrived during a quarantine, which may have ended since."""
     has_outdated_settings: bool = False
+    is_invitation: bool = False
+    """True if this is no submission, but says that the agent was told of its sampled slot."""
 
     @property
     def refusal_code(self) -> OutcomeCode:
@@ -34,15 +42,33 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return OutcomeCode.MALFORMED if self.is_malformed else OutcomeCode.STALE
 
 
+def create_invitation(agent_index: int) -> Candidate:
+    return Candidate(agent_index, 0, 0, b"", b"", is_invitation=True)
+
+
+def get_agent_indexes(candidates: Sequence[Candidate]) -> IntArray:
+    return np.array([candidate.agent_index for candidate in candidates], np.int64)
+
+
+class QueuePosition(NamedTuple):
+    slot_index: int
+    """Which of the agent's next slots decides the submission. Stale ones take no slot from the others."""
+    is_stale: bool
+
+
 class PendingSubmissions:
     def __init__(self) -> None:
         self._queues: dict[int, dict[int, tuple[bytes, Submission, int, bool, bytes]]] = {}
         self.arrival_count = 0
         """Numbers the submissions, so that a pull can leave out those of an earlier pull."""
+        self._instance_id = os.urandom(8).hex()
 
     @property
     def agent_count(self) -> int:
         return len(self._queues)
+
+    def has_agent(self, agent_index: int) -> bool:
+        return agent_index in self._queues
 
     def add(
         self, agent_index: int, submission: Submission, digest: bytes, public_key: bytes, is_quarantined: bool
@@ -61,12 +87,15 @@ class PendingSubmissions:
         elif len(queue) < MAX_PENDING_PER_AGENT:
             queue.setdefault(submission.sequence, record)
 
-    def find_queue_index(self, agent_index: int, sequence: int, digest: bytes) -> int | None:
-        """Return how many submissions of the agent precede this one, or None if it is not held."""
+    def find_position(
+        self, agent_index: int, sequence: int, digest: bytes, min_base_version: int
+    ) -> QueuePosition | None:
+        """Return None if the submission is not held."""
         queue = self._queues.get(agent_index, {})
         if sequence not in queue or queue[sequence][0] != digest:
             return None
-        return sorted(queue).index(sequence)
+        usable = sorted(key for key, record in queue.items() if record[1].base_version >= min_base_version)
+        return QueuePosition(usable.index(sequence), False) if sequence in usable else QueuePosition(0, True)
 
     def list_sequences(self, agent_index: int) -> list[int]:
         """Return the agent's held sequence numbers, highest first."""
@@ -88,9 +117,34 @@ class PendingSubmissions:
             if key != public_key:
                 self.remove(agent_index, sequence)
 
+    def list_new_candidates(
+        self, block_index: int, has_slots: Callable[[IntArray], BoolArray], cursor: str
+    ) -> tuple[list[Candidate], str]:
+        """Return what arrived since the call that returned `cursor`, and the next cursor.
+
+        A cursor of another block, or from before a restart, omits nothing.
+        """
+        prefix = f"{self._instance_id}:{block_index}:"
+        first_arrival = int(cursor.removeprefix(prefix)) if cursor.startswith(prefix) else 0
+        has_arrivals = first_arrival < self.arrival_count
+        candidates = self.list_candidates(block_index, has_slots, first_arrival) if has_arrivals else []
+        return candidates, f"{prefix}{self.arrival_count}"
+
     def list_candidates(
-        self, has_slot: Callable[[int], bool], block_index: int, first_arrival: int = 0
+        self,
+        block_index: int,
+        has_slots: Callable[[IntArray], BoolArray] | None = None,
+        first_arrival: int = 0,
     ) -> list[Candidate]:
+        """Return submissions from `first_arrival` on, of all agents or those that `has_slots` selects."""
+        agent_indexes = np.array(
+            [i for i, queue in self._queues.items() if any(r[2] >= first_arrival for r in queue.values())]
+            if first_arrival
+            else list(self._queues),
+            np.int64,
+        )
+        if has_slots is not None:
+            agent_indexes = agent_indexes[has_slots(agent_indexes)]
         return [
             Candidate(
                 agent_index,
@@ -103,7 +157,9 @@ class PendingSubmissions:
                 is_quarantined,
                 not is_quarantined and b"" in submission.gradients.values(),
             )
-            for agent_index, queue in self._queues.items()
-            for sequence, (digest, submission, arrival, is_quarantined, public_key) in queue.items()
-            if arrival >= first_arrival and has_slot(agent_index)
+            for agent_index in agent_indexes.tolist()
+            for sequence, (digest, submission, arrival, is_quarantined, public_key) in self._queues[
+                agent_index
+            ].items()
+            if arrival >= first_arrival
         ]

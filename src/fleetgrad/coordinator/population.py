@@ -1,6 +1,8 @@
 """The population that the adversary bound assumes, and the window lengths that follow from it.
 
-docs/architecture.md states the assumptions. journal/population.md has the measurements behind the constants.
+Row counts here are those that the rounds would have had without sampling.
+docs/architecture.md states the assumptions. journal/decisions/population.md has the measurements behind the
+constants.
 """
 
 import math
@@ -14,6 +16,7 @@ from fleetgrad.coordinator.adversary_bound import find_max_window_rounds
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Forecast
 from fleetgrad.coordinator.manifest import decode_manifest_table
+from fleetgrad.coordinator.sampling import extend_sampling_plan, plan_sampled_windows
 from fleetgrad.coordinator.slots import choose_first_window_rounds, choose_window_rounds, plan_window_rounds
 from fleetgrad.coordinator.state import State
 from fleetgrad.protocol.messages import OutcomeCode
@@ -30,11 +33,13 @@ _MAX_CUT_OFF_SECONDS = 1800.0
 """A fleet that falls from its usual size to an untrusted count within this time was cut off."""
 _OUTAGE_ONLINE_FRACTION = 0.6
 _OUTAGE_SHORTAGE_PROBABILITY = 0.3
-"""Windows react too late for an outage, so they keep this margin (journal/carrier-outages.md)."""
+"""Windows react too late for an outage, so they keep this margin (journal/decisions/carrier-outages.md)."""
 _MAX_OUTAGE_FRACTION = 0.7
 """Of `min_active_agents`. With fewer active agents, a window may be shorter than `min_window_rounds`."""
 _MIN_SERVED_FRACTION = 0.4
 """Of a window's mean rows per round. Adversaries that concentrate a fifth of the rows leave twice as many."""
+_MAX_EMPTY_FRACTION = 0.1
+"""Of the population's slots in a round."""
 _MAX_WINDOW_DIVISOR = 4
 """Limits how far a shortage of rows can raise each agent's traffic."""
 
@@ -43,9 +48,13 @@ def read_forecast(committed: CommittedState) -> Forecast:
     """Return the forecast for the open round."""
     state = committed.state
     config, window_rounds = state.config, state.window.round_count
+    sampling = None
     if state.round_index == 0:
         target_rounds = choose_window_rounds(config, config.min_active_agents)
         planned_rounds = plan_window_rounds(config, window_rounds, (), target_rounds)
+        if state.log_format > 1:
+            agent_count = config.min_active_agents
+            sampling = extend_sampling_plan(config, None, state.slot_span, planned_rounds, agent_count, -1)
     elif (forecast := next(committed.iterate_rounds(state.round_index - 1)).forecast) is None:
         # Releases before 0.5.0 announced slots for windows of the current length.
         planned_rounds = plan_window_rounds(config, window_rounds, (), window_rounds)
@@ -53,7 +62,7 @@ def read_forecast(committed: CommittedState) -> Forecast:
         return _change_min_active_agents(state, forecast)
     else:
         return forecast
-    return Forecast(planned_rounds, config.min_active_agents, config.min_active_agents)
+    return Forecast(planned_rounds, config.min_active_agents, config.min_active_agents, sampling=sampling)
 
 
 def _change_min_active_agents(state: State, forecast: Forecast) -> Forecast:
@@ -73,8 +82,8 @@ def _list_row_counts(committed: CommittedState, row_count: int) -> list[tuple[in
     counts, carried_count = [], 0
     for body in committed.iterate_rounds(max(first_round - 1, 0)):
         if body.round_index >= first_round:
-            counts.append((body.row_count, max(body.row_count - carried_count, 0)))
-        carried_count = 0 if body.consumes_slots else max(body.row_count, carried_count)
+            counts.append((body.represented_count, max(body.represented_count - carried_count, 0)))
+        carried_count = 0 if body.consumes_slots else max(body.represented_count, carried_count)
     return [*counts, (row_count, max(row_count - carried_count, 0))]
 
 
@@ -105,6 +114,14 @@ def advance_forecast(
     expected_count = forecast.population
     if forecast.arrival_seconds >= ARRIVAL_SECONDS:
         expected_count = max(active_count, round(MIN_PARTICIPATION * forecast.population))
+    recent_count = min(_extrapolate_active_count(committed, row_count), forecast.population)
+    if recent_count <= 2 * config.max_adversary_fraction * forecast.population:
+        recent_count = 0  # too few for a version, so the agents from before the outage stay expected
+    forecast = replace(forecast, recent_active_count=recent_count)
+    if forecast.sampling:
+        target_rounds = choose_window_rounds(config, expected_count)
+        next_rounds, planned_rounds = plan_sampled_windows(forecast.window_rounds, target_rounds)
+        return next_rounds, replace(forecast, window_rounds=planned_rounds)
     next_rounds, *later_rounds = forecast.window_rounds
     if state.version == active_count == 0 and state.window.round_count == choose_first_window_rounds(config):
         next_rounds, later_rounds = state.window.round_count, []  # the short windows await the first agents
@@ -115,7 +132,9 @@ def advance_forecast(
             config, forecast.population, online_count, _OUTAGE_SHORTAGE_PROBABILITY
         )
         target_rounds = min(target_rounds, max(margin_rounds, config.min_window_rounds))
-    if forecast.arrival_seconds >= ARRIVAL_SECONDS:
+    if forecast.arrival_seconds >= ARRIVAL_SECONDS and not _is_fleet_returning(
+        committed, forecast, row_count
+    ):
         max_rounds = _choose_max_window_rounds(state, forecast.population, active_count, row_count)
         max_rounds = max(max_rounds, next_rounds // _MAX_WINDOW_DIVISOR)
         min_rounds = config.min_window_rounds if _are_short_windows_unused(committed, forecast) else 1
@@ -123,8 +142,22 @@ def advance_forecast(
             max(min(n, max_rounds), min_rounds) for n in (target_rounds, *later_rounds)
         )
     planned_rounds = plan_window_rounds(config, next_rounds, later_rounds, target_rounds)
-    recent_count = min(_extrapolate_active_count(committed, row_count), forecast.population)
-    return next_rounds, replace(forecast, window_rounds=planned_rounds, recent_active_count=recent_count)
+    return next_rounds, replace(forecast, window_rounds=planned_rounds)
+
+
+def _is_fleet_returning(committed: CommittedState, forecast: Forecast, row_count: int) -> bool:
+    """Return True if a rollback, a restore or an outage of the cluster explains a low count.
+
+    Shorter windows would then only add load, and move the slots of the agents that have yet to return.
+    """
+    state, config = committed.state, committed.state.config
+    follows_rollback = state.min_base_version > max(state.version - config.max_version_lag, 0)
+    follows_outage = state.active_count <= 2 * config.max_adversary_fraction * forecast.population
+    row_counts = [count for count, _ in _list_row_counts(committed, row_count)]
+    empty_count = sum(
+        count < _MAX_EMPTY_FRACTION * forecast.population / len(row_counts) for count in row_counts
+    )
+    return follows_rollback or follows_outage or 2 * empty_count >= len(row_counts)
 
 
 def _choose_max_window_rounds(state: State, population: int, active_count: int, row_count: int) -> int:
@@ -147,10 +180,10 @@ def _are_short_windows_unused(committed: CommittedState, forecast: Forecast) -> 
 
 def _count_decided_rows_per_window(committed: CommittedState) -> float:
     """Unlike the active count, this leaves out the rows that departed agents left pending in a pause."""
-    windows, row_count = committed.state.windows, 0
+    windows, row_count = committed.state.windows, 0.0
     for body in committed.iterate_rounds(max(windows[0].first_round - 1, 0)):
         table = decode_manifest_table(body.manifest)
-        row_count += min(int((table["code"] != OutcomeCode.STALE).sum()), body.row_count)
+        row_count += min(int((table["code"] != OutcomeCode.STALE).sum()), body.row_count) / body.sampling_rate
     return row_count / len(windows)
 
 

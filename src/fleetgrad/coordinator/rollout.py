@@ -1,21 +1,22 @@
 """Which devices act on the policy. The others are a randomized control group."""
 
 import hashlib
+import math
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from functools import partial
 
-from fleetgrad.coordinator.entries import LabelShare, Rollout
+from fleetgrad.coordinator.entries import LabelShare, Ramp, Rollout
 from fleetgrad.errors import InputError
 
 INITIAL_FRACTION = 0.05
 """Of a new real fleet."""
 MAX_LABEL_SHARE_COUNT = 64
-_KEY_SIZE = 16
+KEY_SIZE = 16
 
 
 def create_rollout(fraction: float) -> Rollout:
-    return Rollout(os.urandom(_KEY_SIZE), fraction)
+    return Rollout(os.urandom(KEY_SIZE), fraction)
 
 
 def change_rollout(
@@ -131,20 +132,55 @@ def format_labels(labels: Mapping[str, str]) -> str:
 
 
 def find_share(rollout: Rollout | None, labels: Mapping[str, str]) -> LabelShare:
-    """Return the share that applies to a device with `labels`."""
+    """Return the share that applies to a device with `labels` once every ramp has ended."""
     for share in rollout.label_shares if rollout else ():
         if share.labels.items() <= labels.items():
             return share
     return LabelShare({}, rollout.fraction if rollout else 1.0)
 
 
+def _is_selected(ramp: Ramp, share: LabelShare, labels: Mapping[str, str]) -> bool:
+    """Return whether the command of `ramp` gives a device with `labels` its `share`."""
+    is_kept = ramp.keeps_label_shares and not ramp.labels and bool(share.labels)
+    return ramp.fraction == share.fraction and ramp.labels.items() <= labels.items() and not is_kept
+
+
+def _interpolate_fraction(
+    share: LabelShare, ramps: Sequence[Ramp], progresses: Sequence[float], labels: Mapping[str, str]
+) -> float:
+    for ramp, progress in reversed(list(zip(ramps, progresses, strict=False))):
+        if _is_selected(ramp, share, labels):
+            if progress == 1:
+                break
+            start = _interpolate_fraction(
+                find_share(ramp.origin, labels), ramps, ramp.origin_progresses, labels
+            )
+            return start + progress * (share.fraction - start)
+    return share.fraction
+
+
+def find_current_share(rollout: Rollout | None, labels: Mapping[str, str]) -> LabelShare:
+    """Return `find_share`, with the fraction that the ramps have reached."""
+    share = find_share(rollout, labels)
+    if not (rollout and rollout.ramps):
+        return share
+    progresses = [ramp.progress for ramp in rollout.ramps]
+    return LabelShare(share.labels, _interpolate_fraction(share, rollout.ramps, progresses, labels))
+
+
 def compute_threshold(key: bytes, agent_id: int) -> int:
-    """Return a uniform 64-bit number. The device acts if that is below its share times 2**64."""
+    """Return a uniform 64-bit number. The device acts if that is below `compute_threshold_limit`."""
     digest = hashlib.blake2b(agent_id.to_bytes(8, "little"), key=key, digest_size=8).digest()
     return int.from_bytes(digest, "little")
+
+
+def compute_threshold_limit(fraction: float) -> int:
+    return math.ceil(fraction * 2**64)
 
 
 def may_device_act(rollout: Rollout | None, agent_id: int, labels: Mapping[str, str]) -> bool:
     if rollout is None:
         return True
-    return compute_threshold(rollout.key, agent_id) < find_share(rollout, labels).fraction * 2**64
+    return compute_threshold(rollout.key, agent_id) < compute_threshold_limit(
+        find_current_share(rollout, labels).fraction
+    )

@@ -2,7 +2,8 @@
 
 On a slow link, an agent predicts the active block of its slot. Agents before release 0.7.0 allow for few
 pauses, so each pause makes more submissions stale, and their unused slots cause further pauses. Two blocks
-of a longer rotation cover every version that such a slot can have (journal/bound-3-pauses-on-slow-links.md).
+of a longer rotation cover every version that such a slot can have
+(journal/bugs/rounds/bound-3-pauses-on-slow-links.md).
 """
 
 from functools import lru_cache
@@ -44,7 +45,7 @@ def create_rotation_change(committed: CommittedState) -> Reconfiguration | None:
 def _has_assigned_rotation(committed: CommittedState) -> bool:
     return any(
         isinstance(entry.body, Reconfiguration) and "rotation_versions" in entry.body.assigned_names
-        for entry in committed.iterate_admin_entries()
+        for entry in committed.iterate_admin_entries(Reconfiguration)
     )
 
 

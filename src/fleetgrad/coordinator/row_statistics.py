@@ -1,6 +1,6 @@
 """How each row of a round compares with the other rows and with the learner's simulator.
 
-journal/suspects.md compares other statistics.
+journal/decisions/suspects.md compares other statistics.
 """
 
 import numpy as np

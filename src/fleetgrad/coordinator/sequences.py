@@ -9,15 +9,15 @@ MIN_FREE_SEQUENCE_COUNT = 2**20
 """More than 20 years of five submissions per hour."""
 
 
-def find_recovery_sequence(used_sequences: Iterable[int]) -> int:
-    """Return the highest of the descending `used_sequences`, or 0, that enough free numbers follow.
+def find_recovery_sequence(used_ranges: Iterable[tuple[int, int]]) -> int:
+    """Return the highest used number, or 0, that enough free numbers follow.
 
-    For a device that counts up from 1 this is the first element. If no run of free numbers is long enough,
-    the result is the number before the longest.
+    `used_ranges` has (last, first) pairs in descending order, which may overlap. For a device that counts up
+    from 1, only the first is read. If no run of free numbers is long enough, the result precedes the longest.
     """
     next_used, longest_run = MAX_SEQUENCE + 1, (0, 0)
-    for sequence in chain(used_sequences, [0]):
-        if next_used - sequence > MIN_FREE_SEQUENCE_COUNT:
-            return sequence
-        next_used, longest_run = sequence, max(longest_run, (next_used - sequence, sequence))
+    for last, first in chain(used_ranges, [(0, 0)]):
+        if next_used - last > MIN_FREE_SEQUENCE_COUNT:
+            return last
+        next_used, longest_run = min(next_used, first), max(longest_run, (next_used - last, last))
     return longest_run[1]

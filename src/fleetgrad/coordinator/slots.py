@@ -8,18 +8,23 @@ import hashlib
 import math
 import struct
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import msgspec
+import numpy as np
+from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 
+from fleetgrad.arrays import BoolArray, IntArray
 from fleetgrad.config.coordinator import CoordinatorConfig
 
 MAX_OVERDUE_ROUNDS = 10
 """After an outage of up to this many rounds, later rounds still close at the times that agents were told."""
+SAMPLE_KEY_COUNT = 1 << 32
 _MAX_PLANNED_ROUNDS = 60
 """More than the round trip of the slowest link, at the default `round_seconds`."""
 _FIRST_WINDOW_DIVISOR = 8
 _WINDOWS_PER_DIGEST = 32
-_DIGEST_WORDS = struct.Struct(f"<{_WINDOWS_PER_DIGEST}H")
+_DIGEST_INPUT = struct.Struct("<IQ")
 
 
 class Window(msgspec.Struct, frozen=True, array_like=True):
@@ -41,13 +46,24 @@ class SlotSpan(msgspec.Struct, frozen=True):
     """The current window, preceded by the previous one if there is one."""
 
     @property
+    def round_count(self) -> int:
+        return self.last_round - self.first_round + 1
+
+    @property
     def slot_probability(self) -> float:
-        """The probability that a given agent has a slot in the span."""
+        """The probability that a given agent has a slot in the span, sampled or not."""
         miss_probability = 1.0
         for window in self.windows:
             overlap = min(self.last_round, window.last_round) - max(self.first_round, window.first_round) + 1
             miss_probability *= 1 - max(overlap, 0) / window.round_count
         return 1 - miss_probability
+
+    def advance_round(self, consumes_slots: bool, next_window_rounds: int) -> "SlotSpan":
+        """Return the span after its last round has closed. The arguments are those of `entries.Round`."""
+        next_round, windows = self.last_round + 1, self.windows
+        if next_window_rounds:
+            windows = (windows[-1], Window(windows[-1].index + 1, next_round, next_window_rounds))
+        return SlotSpan(next_round if consumes_slots else self.first_round, next_round, windows)
 
 
 def choose_window_rounds(config: CoordinatorConfig, agent_count: int) -> int:
@@ -84,33 +100,75 @@ def list_windows(current: Window, planned_rounds: Sequence[int], count: int) -> 
     return windows
 
 
+class WindowTable(NamedTuple):
+    """Consecutive windows as columns."""
+
+    first_index: int
+    first_rounds: IntArray
+    round_counts: IntArray
+
+
+def create_window_table(windows: Sequence[Window]) -> WindowTable:
+    first_rounds, round_counts = np.array([(w.first_round, w.round_count) for w in windows], np.int64).T
+    return WindowTable(windows[0].index, first_rounds.copy(), round_counts.copy())
+
+
 class SlotAssigner:
-    def __init__(self, server_private_key: bytes) -> None:
-        self._hasher = hashlib.blake2b(key=server_private_key, person=b"fleetgrad-slots")
+    """The secret draws. Each method takes an array of agents, and returns one row for each."""
 
-    def _draw_words(self, agent_index: int, first_window_index: int, count: int) -> tuple[int, ...]:
-        """Return one pseudorandom 16-bit word for each of `count` consecutive windows."""
-        digest_index, offset = divmod(first_window_index, _WINDOWS_PER_DIGEST)
-        words: tuple[int, ...] = ()
-        while len(words) < offset + count:
-            hasher = self._hasher.copy()
-            hasher.update(struct.pack("<IQ", agent_index, digest_index))
-            words += _DIGEST_WORDS.unpack(hasher.digest())
-            digest_index += 1
-        return words[offset : offset + count]
+    def __init__(self, secret: bytes) -> None:
+        self._hasher = hashlib.blake2b(key=secret, person=b"fleetgrad-slots")
+        sample_key = hashlib.blake2b(key=secret, person=b"fleetgrad-sample", digest_size=32)
+        # Each block is a distinct (agent, window), so the block cipher is a pseudorandom function of it.
+        self._cipher = Cipher(algorithms.AES(sample_key.digest()), modes.ECB()).encryptor()
 
-    def list_slot_rounds(self, agent_index: int, windows: Sequence[Window], round_index: int) -> list[int]:
-        """Return the agent's next `len(windows) - 1` slots from `round_index` in `windows[0]` on."""
-        words = self._draw_words(agent_index, windows[0].index, len(windows))
-        slot_rounds = [w.first_round + word % w.round_count for w, word in zip(windows, words, strict=True)]
-        return slot_rounds[1:] if slot_rounds[0] < round_index else slot_rounds[:-1]
+    def draw_slot_rounds(self, agent_indexes: IntArray, windows: WindowTable) -> IntArray:
+        """Return each agent's slot in each window."""
+        first_digest, offset = divmod(windows.first_index, _WINDOWS_PER_DIGEST)
+        end_offset = offset + len(windows.first_rounds)
+        digest_indexes = range(first_digest, first_digest + math.ceil(end_offset / _WINDOWS_PER_DIGEST))
+        digests = []
+        for agent_index in agent_indexes.tolist():
+            for digest_index in digest_indexes:
+                hasher = self._hasher.copy()
+                hasher.update(_DIGEST_INPUT.pack(agent_index, digest_index))
+                digests.append(hasher.digest())
+        shape = len(agent_indexes), len(digest_indexes) * _WINDOWS_PER_DIGEST
+        words: IntArray = np.ndarray(shape, "<u2", b"".join(digests))
+        return windows.first_rounds + words[:, offset:end_offset] % windows.round_counts
 
-    def draw_slot_round(self, agent_index: int, window: Window) -> int:
-        return window.first_round + self._draw_words(agent_index, window.index, 1)[0] % window.round_count
+    def draw_sample_keys(self, agent_indexes: IntArray, windows: WindowTable) -> IntArray:
+        """Return a uniform integer below `SAMPLE_KEY_COUNT` for each agent and window."""
+        window_count = len(windows.first_rounds)
+        blocks = np.empty((len(agent_indexes), window_count, 2), "<u8")
+        blocks[..., 0] = agent_indexes[:, None]
+        blocks[..., 1] = range(windows.first_index, windows.first_index + window_count)
+        words: IntArray = np.ndarray((*blocks.shape[:2], 4), "<u4", self._cipher.update(blocks.tobytes()))
+        return words[..., 0]
 
-    def has_slot(self, agent_index: int, span: SlotSpan) -> bool:
-        words = self._draw_words(agent_index, span.windows[0].index, len(span.windows))
-        for window, word in zip(span.windows, words, strict=True):
-            if span.first_round <= window.first_round + word % window.round_count <= span.last_round:
-                return True
-        return False
+    def has_slots(self, agent_indexes: IntArray, span: SlotSpan) -> BoolArray:
+        """Return whether each agent has a slot in `span`, sampled or not."""
+        slot_rounds = self.draw_slot_rounds(agent_indexes, create_window_table(span.windows))
+        return np.asarray(((span.first_round <= slot_rounds) & (slot_rounds <= span.last_round)).any(axis=1))
+
+
+class SwitchingSlotAssigner(SlotAssigner):
+    """Draws by `secret` from `first_window_index` on, and as `earlier` does before that window."""
+
+    def __init__(self, secret: bytes, first_window_index: int, earlier: SlotAssigner) -> None:
+        super().__init__(secret)
+        self._first_window_index = first_window_index
+        self._earlier = earlier
+
+    def draw_slot_rounds(self, agent_indexes: IntArray, windows: WindowTable) -> IntArray:
+        draws = super().draw_slot_rounds(agent_indexes, windows)
+        if (count := self._first_window_index - windows.first_index) > 0:
+            draws[:, :count] = self._earlier.draw_slot_rounds(agent_indexes, windows)[:, :count]
+        return draws
+
+    def draw_sample_keys(self, agent_indexes: IntArray, windows: WindowTable) -> IntArray:
+        draws = super().draw_sample_keys(agent_indexes, windows)
+        if (count := self._first_window_index - windows.first_index) > 0:
+            earlier_draws = self._earlier.draw_sample_keys(agent_indexes, windows)
+            return np.hstack([earlier_draws[:, :count], draws[:, count:]])
+        return draws

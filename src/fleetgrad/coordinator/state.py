@@ -6,20 +6,38 @@ import msgspec
 from msgspec.structs import replace
 
 from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.config.replica import Membership
 from fleetgrad.coordinator.entries import (
     COMMIT_ID_SIZE,
+    FORMAT_2_BODIES,
     GENESIS_PARENT_HASH,
+    LOG_FORMAT,
     ChainError,
     Entry,
     EntryBody,
+    Fenced,
+    Fork,
+    FormatUpgrade,
     Genesis,
     JobUpdate,
+    KeyAction,
+    KeyChange,
+    MembershipChange,
+    OperatorChange,
     OperatorPause,
+    Promotion,
     Quarantine,
     Reconfiguration,
+    RepositoryChange,
+    RepositoryLink,
+    Restore,
+    RestoreKind,
+    Resumption,
     Rollback,
     Rollout,
     Round,
+    ServerKeys,
+    StablePolicy,
     Step,
     encode_entry,
     hash_job,
@@ -62,6 +80,28 @@ class State(msgspec.Struct, frozen=True):
     rollout: Rollout | None = None
     quarantine_index: int = 0
     """Of the last `Quarantine` entry, or 0."""
+    log_format: int = 1
+    """1 while a replica may still run release 0.7.0. It only rises."""
+    repository: RepositoryLink | None = None
+    repository_change_index: int = 0
+    """Of the last `RepositoryChange` entry, or 0."""
+    forks: tuple[Fork, ...] = ()
+    """Archivers record this cluster in each of these repositories, once it is reachable."""
+    fence_reason: str = ""
+    """If set, this cluster commits nothing more, and grants no lease."""
+    membership: Membership | None = None
+    """None while the cluster has the replicas with which it was created or restored."""
+    operator_index: int = 0
+    """Of the last `OperatorChange` entry, or 0."""
+    stable_policy: StablePolicy | None = None
+    candidate_version: int | None = None
+    """Set while the head is a promotion of other weights: the version that a `Resumption` must continue."""
+    keys: ServerKeys | None = None
+    """None until a cluster from before release 0.8.0 gets a root key."""
+    key_index: int = 0
+    """Of the last entry that replaced the server key, or 0."""
+    key_window_index: int = 0
+    """The window in which that entry was committed."""
 
     @property
     def window(self) -> Window:
@@ -94,6 +134,7 @@ def _apply_step(state: State, step: Step, min_base_version: int) -> State:
         version=step.version,
         policy_digest=step.policy_digest,
         optimizer_state=step.optimizer_state,
+        candidate_version=None,
         min_base_version=max(state.min_base_version, min_base_version),
     )
 
@@ -105,20 +146,34 @@ def _apply_round(state: State, body: Round, unix_time: float) -> State:
         raise ChainError(f"round_index={body.round_index} disagrees with the end of {state.window}")
     if body.step is not None:
         state = _apply_step(state, body.step, body.step.version - state.config.max_version_lag)
-    next_round = body.round_index + 1
-    windows = state.windows
-    if body.next_window_rounds:
-        windows = (state.window, Window(state.window.index + 1, next_round, body.next_window_rounds))
+    span = state.slot_span.advance_round(body.consumes_slots, body.next_window_rounds)
     return replace(
         state,
-        round_index=next_round,
-        first_open_round=next_round if body.consumes_slots else state.first_open_round,
-        windows=windows,
+        round_index=span.last_round,
+        first_open_round=span.first_round,
+        windows=span.windows,
         active_count=body.active_count,
         pause_reason=body.pause_reason,
         round_unix_time=unix_time,
         next_close_seconds=body.next_close_seconds,
     )
+
+
+def _apply_rollback(state: State, body: Rollback) -> State:
+    """A rollback to before the stable policy's weights replaces that policy."""
+    if (stable := state.stable_policy) and body.source_version < stable.source_version:
+        stable = replace(stable, version=body.step.version, source_version=body.source_version)
+    return replace(_apply_step(state, body.step, min_base_version=body.step.version), stable_policy=stable)
+
+
+def _apply_promotion(state: State, body: Promotion) -> State:
+    if body.policy.version != body.step.version:
+        raise ChainError(f"the stable version={body.policy.version} is not version={body.step.version}")
+    candidate_version = state.candidate_version
+    if candidate_version is None and body.step.policy_digest != state.policy_digest:
+        candidate_version = state.version
+    state = _apply_step(state, body.step, body.step.version - state.config.max_version_lag)
+    return replace(state, stable_policy=body.policy, candidate_version=candidate_version)
 
 
 def _apply_job_update(state: State, body: JobUpdate) -> State:
@@ -133,6 +188,35 @@ def _apply_job_update(state: State, body: JobUpdate) -> State:
     )
 
 
+def _apply_restore(state: State, body: Restore) -> State:
+    forks = (*state.forks, body.fork) if body.fork else state.forks
+    return replace(
+        _apply_rollback(state, body),
+        repository=body.repository,
+        repository_change_index=0,
+        forks=() if body.kind is RestoreKind.TEST else forks,
+        fence_reason="",
+        membership=None,
+        keys=state.keys and replace(state.keys, proposed=None),
+    )
+
+
+def _apply_key_change(state: State, body: KeyChange) -> State:
+    if body.action is not KeyAction.REPLACEMENT:
+        if state.keys and body.keys.current != state.keys.current:
+            raise ChainError(f"a key change with action={body.action} cannot change the server key")
+        return replace(state, keys=body.keys)
+    if state.keys is None or body.keys.current.generation <= state.keys.current.generation:
+        raise ChainError(f"generation={body.keys.current.generation} does not exceed the current one")
+    return replace(state, keys=body.keys, key_index=state.head_index, key_window_index=state.window.index)
+
+
+def _find_format_2_field(body: EntryBody) -> str | None:
+    if isinstance(body, Reconfiguration) and body.config.lease_hours is not msgspec.UNSET:
+        return "lease_hours"
+    return "ramp_seconds" if isinstance(body, Rollout) and body.ramps else None
+
+
 def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
     """Return the state after `entry`. Raises ChainError if `entry` is not a valid successor."""
     body = entry.body
@@ -142,6 +226,8 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
             f"entry index={entry.index} parent_hash={entry.parent_hash.hex()[:16]} breaks the chain; "
             f"expected index={expected_index} parent_hash={expected_hash.hex()[:16]}"
         )
+    if isinstance(body, Genesis | FormatUpgrade) and body.log_format > LOG_FORMAT:
+        raise ChainError(f"log_format={body.log_format} exceeds {LOG_FORMAT}; install a later release")
     if state is None and isinstance(body, Genesis):
         usual_rounds = choose_window_rounds(body.config, body.config.min_active_agents)
         return State(
@@ -157,17 +243,30 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
             job_digest=hash_job(body.job_json, body.job_inputs) if body.job_inputs else b"",
             device_settings=body.device_settings,
             rollout=body.rollout,
+            log_format=body.log_format,
+            repository=body.repository,
+            keys=body.keys,
         )
     if state is None or isinstance(body, Genesis):
         raise ChainError(
             f"entry index={entry.index}: the first entry, and only that, must be a genesis entry"
         )
+    if state.log_format < 2 and isinstance(body, FORMAT_2_BODIES):
+        raise ChainError(f"a {type(body).__name__} entry needs log_format=2; upgrade every replica first")
+    if state.log_format < 2 and (name := _find_format_2_field(body)):
+        raise ChainError(f"{name} needs log_format=2; upgrade every replica first")
     state = replace(state, head_index=entry.index, head_hash=entry_hash)
     match body:
         case Round():
             return _apply_round(state, body, entry.unix_time)
+        case Restore():
+            return _apply_restore(state, body)
         case Rollback():
-            return _apply_step(state, body.step, min_base_version=body.step.version)
+            return _apply_rollback(state, body)
+        case Promotion():
+            return _apply_promotion(state, body)
+        case Resumption():
+            return _apply_step(state, body.step, body.step.version - state.config.max_version_lag)
         case JobUpdate():
             return _apply_job_update(state, body)
         case Quarantine():
@@ -181,5 +280,17 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
         case Reconfiguration():
             min_base_version = max(state.min_base_version, state.version - body.config.max_version_lag)
             return replace(state, config=body.config, min_base_version=min_base_version)
+        case FormatUpgrade():
+            return replace(state, log_format=max(state.log_format, body.log_format))
+        case RepositoryChange():
+            return replace(state, repository=body.repository, repository_change_index=entry.index)
+        case MembershipChange():
+            return replace(state, membership=body.membership)
+        case OperatorChange():
+            return replace(state, operator_index=entry.index)
+        case KeyChange():
+            return _apply_key_change(state, body)
+        case Fenced():
+            return replace(state, fence_reason=body.reason)
         case _:
             return state

@@ -17,6 +17,8 @@ MAX_ENTRY_BYTES = 1 << 20
 
 def validate_entry(committed: CommittedState, data: bytes) -> None:
     """Raise ChainError unless archives accept `data` after `committed.state`, and it keeps the promises."""
+    if committed.state.fence_reason:
+        raise ChainError(f"this cluster is fenced: {committed.state.fence_reason}")
     if len(data) > MAX_ENTRY_BYTES:
         raise ChainError(f"the entry has {len(data)} bytes; the limit is {MAX_ENTRY_BYTES}")
     entry = decode_entry(data)
@@ -50,6 +52,8 @@ def _validate_rollback(committed: CommittedState, body: Rollback) -> None:
 
 def _validate_round(committed: CommittedState, body: Round) -> None:
     state, name = committed.state, f"round_index={body.round_index}"
+    if state.candidate_version is not None:
+        raise ChainError(f"{name} precedes the resumption of candidate_version={state.candidate_version}")
     if (body.step is None) != bool(body.pause_reason):
         raise ChainError(f"{name} must have either a step or a pause_reason")
     if body.step and (state.operator_pause_reason or body.step.version != state.version + 1):

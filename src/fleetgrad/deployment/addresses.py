@@ -20,8 +20,8 @@ from fleetgrad.server.sockets import LOOPBACK_HOST
 DEFAULT_BASE_PORT = 7400
 
 _FIXED_PORT_COUNT = 7
-_PORTS_PER_REPLICA = 40
-_LOCAL_BLOCK_SIZE = _PORTS_PER_REPLICA * max(REPLICA_COUNTS) + 1
+PORTS_PER_REPLICA = 40
+_LOCAL_BLOCK_SIZE = PORTS_PER_REPLICA * max(REPLICA_COUNTS) + 1
 _LOCAL_PORTS = range(10_000, 65_536 - _LOCAL_BLOCK_SIZE, _LOCAL_BLOCK_SIZE)
 _EPHEMERAL_RANGE_PATH = Path("/proc/sys/net/ipv4/ip_local_port_range")
 _HOST_NAME = re.compile(r"[a-z0-9]([a-z0-9.-]{0,251}[a-z0-9])?")
@@ -51,39 +51,43 @@ def select_listen_host(host: str) -> str:
     return "::" if ":" in host else "0.0.0.0"
 
 
+def create_address(name: str, host: str, port: int, gateway_worker_count: int) -> ReplicaEndpoints:
+    """Return the address of a replica whose ports start at `port`."""
+    if not 1 <= gateway_worker_count <= MAX_GATEWAY_WORKER_COUNT:
+        raise InputError(
+            f"gateway_worker_count={gateway_worker_count} must be between 1 and {MAX_GATEWAY_WORKER_COUNT}"
+        )
+    if not 1 <= port <= 65_536 - PORTS_PER_REPLICA:
+        raise InputError(f"base_port={port} must be between 1 and {65_536 - PORTS_PER_REPLICA}")
+    first_gateway_port = port + _FIXED_PORT_COUNT
+    return ReplicaEndpoints(
+        name=name,
+        host=host,
+        agent_udp_port=port,
+        agent_http_port=port,
+        admin_port=port + 1,
+        metrics_port=port + 2,
+        supervisor_port=port + 3,
+        archiver_port=port + 4,
+        etcd_client_port=port + 5,
+        etcd_peer_port=port + 6,
+        gateway_ports=tuple(range(first_gateway_port, first_gateway_port + gateway_worker_count)),
+    )
+
+
 def assign_addresses(
     hosts: Sequence[str], base_port: int, gateway_worker_count: int
 ) -> list[ReplicaEndpoints]:
     """Return one address per host. Replicas that share a host get consecutive port ranges."""
     if len(hosts) not in REPLICA_COUNTS:
         raise InputError(f"replica_count={len(hosts)} must be 3 or 5")
-    if not 1 <= gateway_worker_count <= MAX_GATEWAY_WORKER_COUNT:
-        raise InputError(
-            f"gateway_worker_count={gateway_worker_count} must be between 1 and {MAX_GATEWAY_WORKER_COUNT}"
-        )
     if not 1 <= base_port <= 65_536 - _LOCAL_BLOCK_SIZE:
         raise InputError(f"base_port={base_port} must be between 1 and {65_536 - _LOCAL_BLOCK_SIZE}")
     hosts = [normalize_host(host) for host in hosts]
-    addresses = []
-    for index, host in enumerate(hosts):
-        port = base_port + _PORTS_PER_REPLICA * hosts[:index].count(host)
-        first_gateway_port = port + _FIXED_PORT_COUNT
-        addresses.append(
-            ReplicaEndpoints(
-                name=f"replica-{index}",
-                host=host,
-                agent_udp_port=port,
-                agent_http_port=port,
-                admin_port=port + 1,
-                metrics_port=port + 2,
-                supervisor_port=port + 3,
-                archiver_port=port + 4,
-                etcd_client_port=port + 5,
-                etcd_peer_port=port + 6,
-                gateway_ports=tuple(range(first_gateway_port, first_gateway_port + gateway_worker_count)),
-            )
-        )
-    return addresses
+    ports = [base_port + PORTS_PER_REPLICA * hosts[:index].count(host) for index, host in enumerate(hosts)]
+    return [
+        create_address(f"replica-{i}", host, ports[i], gateway_worker_count) for i, host in enumerate(hosts)
+    ]
 
 
 def _check_ports_free(ports: range) -> None:

@@ -13,11 +13,14 @@ from pathlib import Path
 import msgspec
 
 from fleetgrad.config.replica import ReplicaEndpoints
-from fleetgrad.coordinator.entries import hash_entry
-from fleetgrad.deployment.server_key import confirm_public_key
+from fleetgrad.coordinator.entries import KeyChange, hash_entry
+from fleetgrad.deployment.server_key import confirm_server_key
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
-from fleetgrad.server.admin.api import ReportBackup
+from fleetgrad.repository.keys import unseal_secret
+from fleetgrad.repository.stores import is_url
+from fleetgrad.server.admin import api
+from fleetgrad.server.admin.documents import ServerKey
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
 from fleetgrad.server.archiver.verification import receive_archive_file, remove_database, verify_archive
 from fleetgrad.server.files import (
@@ -32,6 +35,9 @@ from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damag
 from fleetgrad.storage.cluster_record import ClusterRecord, read_cluster_record, write_cluster_record
 
 ARCHIVE_FILE = "archive.sqlite"
+RECEIPTS_DIRECTORY = "receipts"
+SEALED_KEY_FILE = "server-key.sealed"
+"""The server key, sealed to the recovery key. It replaces `SERVER_KEY_FILE`, which no role can read."""
 SOURCE_FILE = "source.json"
 VERIFICATION_FILE = "verified"
 """Empty. Its modification time is that of the archive's last complete verification."""
@@ -56,8 +62,7 @@ class BackupSource(msgspec.Struct, frozen=True):
     replicas: list[ReplicaEndpoints]
     replica_authority_pem: str
     receipts_directory: str
-    receipt_name: str = ""
-    """One of its receipts, if it had any, by which a restore recognizes a copy of that directory."""
+    """Where a release before 0.8.0 records the changes of the operator who took the backup."""
 
 
 @contextlib.contextmanager
@@ -108,6 +113,8 @@ def _copy_new_entries(client: AdminClient, archive: Archive) -> None:
                 f"the backup's entry at index={archive.head_index} is not in this cluster's log; "
                 "the backup is kept, so choose another directory"
             )
+    if archive.first_index > 1:
+        archive.policies.get_rollback_source = lambda version: client.get_coefficients(version).coefficients
     for page in client.iterate_entry_pages(archive.head_index + 1, head_index):
         archive.append_entries(page)
 
@@ -124,23 +131,52 @@ def _verify_if_due(backup_directory: Path) -> None:
     path.touch(0o600)
 
 
+def _save_server_key(client: AdminClient, archive: Archive | None, backup_directory: Path) -> None:
+    """Save the current key: in plain if `client` has the cluster directory, and otherwise sealed."""
+    try:
+        private_key = client.send_as_replica(api.GetServerKey(True), ServerKey).private_key
+    except api.AccessDeniedError as error:
+        if not (sealed_key := client.send_request(api.GetSealedServerKey(), bytes)):
+            raise InputError(
+                "the cluster has no recovery key to which the backup's server key could be sealed; pass the "
+                "cluster directory as --directory, or run `fleetgrad repository init URL` first"
+            ) from error
+        write_file_durably(backup_directory / SEALED_KEY_FILE, sealed_key)
+    else:
+        if (
+            archive
+            and archive.state.keys
+            and archive.state.keys.current.digest != hash_server_key(private_key)
+        ):
+            raise FleetgradError("the server key was replaced during the backup; repeat the command")
+        write_file_durably(backup_directory / SERVER_KEY_FILE, private_key)
+
+
 def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
     """Create a backup, or extend an existing one of the same log to the current head."""
+    if is_url(str(backup_directory)):
+        raise InputError(
+            "backup_directory must be a local path, and not a URL, because a backup holds the server key; "
+            "to keep the log in a bucket, run `fleetgrad repository init URL`"
+        )
     archive_path, key_path = backup_directory / ARCHIVE_FILE, backup_directory / SERVER_KEY_FILE
-    public_key = confirm_public_key(client)
+    server_key = confirm_server_key(client)
+    public_key = server_key.public_key
     with report_file_errors(backup_directory):
         create_directory_durably(backup_directory)
         with lock_backup(backup_directory):
-            if not key_path.exists():
-                if set(backup_directory.iterdir()) - {get_staging_path(key_path)}:
+            key_paths = (key_path, backup_directory / SEALED_KEY_FILE)
+            if has_no_key := not any(path.exists() for path in key_paths):
+                if set(backup_directory.iterdir()) - set(map(get_staging_path, key_paths)):
                     raise InputError(f"{backup_directory} is neither empty nor a backup")
-                write_file_durably(key_path, client.get_server_key(includes_private_key=True).private_key)
-            private_key = read_server_key(backup_directory)
-            if derive_public_key(private_key) != public_key:
+                _save_server_key(client, None, backup_directory)
+            private_key = read_server_key(backup_directory) if key_path.exists() else None
+            is_new = not archive_path.exists()
+            may_be_replaced = server_key.generation > 0 and not is_new  # the log then tells
+            if private_key and derive_public_key(private_key) != public_key and not may_be_replaced:
                 raise InputError(
                     f"{backup_directory} is a backup of another cluster, or its {SERVER_KEY_FILE} is damaged"
                 )
-            is_new = not archive_path.exists()
             if is_new:
                 _write_source(client, backup_directory)
                 remove_database(archive_path)
@@ -149,9 +185,14 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
             with contextlib.closing(Archive(archive_path)) as archive:
                 previous_index = 0 if is_new else archive.head_index
                 _copy_new_entries(client, archive)
-                if record := read_cluster_record(archive):
+                record, keys = read_cluster_record(archive), archive.state.keys
+                if private_key and record and not is_logged_key(archive, private_key):
                     check_key_digest(private_key, record, backup_directory)
-                else:
+                    check_key_digest(private_key, record, backup_directory)
+                is_replaced = private_key and keys and keys.current.digest != hash_server_key(private_key)
+                if is_replaced or not (private_key or has_no_key):
+                    _save_server_key(client, archive, backup_directory)
+                if private_key and record is None and not is_replaced:
                     record = ClusterRecord(
                         hash_server_key(private_key),
                         public_key,
@@ -162,9 +203,9 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
                 state = archive.state
             _write_source(client, backup_directory)
             _verify_if_due(backup_directory)
-        # The backup is complete, also if this fails or a replica before release 0.7.0 refuses it.
+        # The backup is complete, also if this fails.
         with contextlib.suppress(InputError, UnavailableError):
-            client.send_request(ReportBackup(), bool)
+            client.send_request(api.ReportBackup(), bool)
         return BackupReport(
             head_index=state.head_index,
             head_hash=state.head_hash.hex(),
@@ -174,12 +215,28 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
         )
 
 
-def read_server_key(backup_directory: Path) -> bytes:
-    path = backup_directory / SERVER_KEY_FILE
+def read_server_key(backup_directory: Path, recovery_key: bytes | None = None) -> bytes:
+    path, sealed_path = backup_directory / SERVER_KEY_FILE, backup_directory / SEALED_KEY_FILE
+    if sealed_path.exists() and not path.exists():
+        if recovery_key is None:
+            raise InputError(
+                f"{sealed_path} is sealed, because the backup was taken without the cluster directory; pass "
+                f"--recovery-key, or copy a replica's {SERVER_KEY_FILE} beside it"
+            )
+        try:
+            return unseal_secret(sealed_path.read_bytes(), recovery_key, "")
+        except InputError as error:
+            raise InputError(f"{sealed_path} is damaged, or is sealed to another recovery key") from error
     private_key = path.read_bytes()
     if len(private_key) != KEY_SIZE:
         raise InputError(f"{path} has {len(private_key)} bytes, expected {KEY_SIZE}")
     return private_key
+
+
+def is_logged_key(archive: Archive, private_key: bytes) -> bool:
+    """Return whether a `KeyChange` names the key. The cluster's record has only that of its creation."""
+    digest, entries = hash_server_key(private_key), archive.iterate_admin_entries(KeyChange)
+    return any(isinstance(e.body, KeyChange) and e.body.keys.current.digest == digest for e in entries)
 
 
 def check_key_digest(private_key: bytes, record: ClusterRecord, backup_directory: Path) -> None:
@@ -196,9 +253,8 @@ def _read_authority(client: AdminClient) -> str:
 
 
 def _write_source(client: AdminClient, backup_directory: Path) -> None:
-    directory = client.receipts_directory
-    path = max(directory.glob("*.msgpack"), key=lambda path: path.stat().st_mtime, default=None)
-    source = BackupSource(client.replicas, _read_authority(client), str(directory), path.name if path else "")
+    receipts_directory = client.credentials_path.with_name(RECEIPTS_DIRECTORY)
+    source = BackupSource(client.replicas, _read_authority(client), str(receipts_directory))
     write_file_durably(backup_directory / SOURCE_FILE, msgspec.json.format(msgspec.json.encode(source)))
 
 

@@ -12,6 +12,8 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
+from fleetgrad.server.tls import create_operator_subject
+
 # A wrong clock must not partition the cluster, so validity is unbounded (RFC 5280, section 4.1.2.5).
 _NOT_VALID_BEFORE = datetime.datetime(1950, 1, 2, tzinfo=datetime.UTC)
 _NOT_VALID_AFTER = datetime.datetime(9999, 12, 31, 23, 59, 59, tzinfo=datetime.UTC)
@@ -54,7 +56,7 @@ class CertifiedKey:
 def _create_identity(
     common_name: str, issuer: CertifiedKey | None, extensions: Sequence[x509.ExtensionType]
 ) -> CertifiedKey:
-    """Create a key and its certificate. Without `issuer`, the result is a self-signed authority."""
+    """Create a key and its certificate. Without `issuer`, the certificate is self-signed."""
     subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
     return _certify_key(ec.generate_private_key(ec.SECP256R1()), subject, issuer, extensions)
 
@@ -108,6 +110,12 @@ def issue_replica_identity(authority: CertifiedKey, name: str, host: str) -> Cer
     usage = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH])
     hosts = dict.fromkeys([host, "localhost", "127.0.0.1", "::1"])
     return _create_identity(name, authority, [usage, x509.SubjectAlternativeName(map(_parse_host, hosts))])
+
+
+def create_operator_identity(name: str) -> CertifiedKey:
+    """It is self-signed, so only a port that finds it in the log trusts it."""
+    usage = x509.ExtendedKeyUsage([ExtendedKeyUsageOID.CLIENT_AUTH])
+    return _create_identity(create_operator_subject(name), None, [usage])
 
 
 def issue_administrator_identity(authority: CertifiedKey) -> CertifiedKey:

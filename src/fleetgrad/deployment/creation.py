@@ -3,10 +3,11 @@
 import contextlib
 import shutil
 import sqlite3
-import tempfile
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from functools import partial
 from pathlib import Path
+from typing import Any, TypeVar
 
 import msgspec
 from nacl.public import PrivateKey
@@ -19,26 +20,49 @@ from fleetgrad.config.replica import (
     AgentEndpoint,
     ClusterLayout,
     Endpoints,
+    Membership,
     ReplicaConfig,
     ReplicaEndpoints,
+    ReplicaRecord,
     load_administrator_config,
     load_endpoints,
     load_replica_config,
 )
 from fleetgrad.config.scenario import JobConfig
-from fleetgrad.coordinator.genesis import create_genesis_entry
+from fleetgrad.coordinator.entries import (
+    LOG_FORMAT,
+    EntryBody,
+    FormatUpgrade,
+    KeyAction,
+    KeyChange,
+    MembershipChange,
+    RepositoryChange,
+    RepositoryLink,
+    Restore,
+    RestoreKind,
+)
+from fleetgrad.coordinator.genesis import create_genesis
 from fleetgrad.coordinator.job import Job, list_job_changes, read_job, read_job_entry
 from fleetgrad.coordinator.job_inputs import capture_job_update
+from fleetgrad.coordinator.keys import create_first_keys, create_restored_keys
 from fleetgrad.coordinator.rollout import INITIAL_FRACTION, create_rollout
+from fleetgrad.coordinator.state import create_entry
 from fleetgrad.deployment.addresses import normalize_host, select_listen_host
 from fleetgrad.deployment.credentials import (
     create_credentials,
     get_credentials_path,
     write_replica_credentials,
 )
-from fleetgrad.errors import FleetgradError, InputError
+from fleetgrad.deployment.root_key import ensure_root_key, write_endpoint_keys
+from fleetgrad.deployment.staged_cluster import stage_cluster
+from fleetgrad.errors import FleetgradError, InputError, UnconfirmedChangeError
 from fleetgrad.policy.spec import PolicySpec
-from fleetgrad.server.archiver.verification import verify_archive
+from fleetgrad.repository.errors import UnreachableRepositoryError
+from fleetgrad.repository.log import open_linked_repository
+from fleetgrad.repository.objects import Deployment
+from fleetgrad.repository.stores import normalize_url, open_store
+from fleetgrad.server.archiver.initial_log import InitialLog, write_initial_log
+from fleetgrad.server.archiver.verification import is_large_archive, verify_archive
 from fleetgrad.server.files import (
     create_directory_durably,
     lock_directory,
@@ -50,6 +74,9 @@ from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.cluster_id import read_cluster_id
 from fleetgrad.storage.cluster_record import ClusterRecord, write_cluster_record
 from fleetgrad.storage.entry_store import GENESIS_INDEX
+from fleetgrad.storage.snapshot_parts import create_uploader
+
+Result = TypeVar("Result")
 
 
 def create_cluster(
@@ -59,54 +86,81 @@ def create_cluster(
     server_private_key: bytes | None = None,
     election_timeout_ms: int = DEFAULT_ELECTION_TIMEOUT_MS,
     earlier_public_keys: tuple[bytes, ...] = (),
-    write_extra_files: Callable[[ClusterLayout], None] = lambda staging: None,
+    *,
+    repository_url: str | None = None,
+    extra_files: Mapping[str, bytes] = {},
+    replica_settings: Mapping[str, Any] = {},
 ) -> ClusterLayout:
-    """Write a cluster's credentials, configuration and initial archives. On an error, nothing is written.
+    """Write a cluster's credentials, configuration and initial archives, and upload its log.
+
+    An interrupted call either leaves `directory` unchanged and can be repeated, or leaves a whole cluster,
+    which uploads its log when it starts.
 
     Args:
         directory: Must be absent or empty.
         source: The job of a new log, or the path of an archive whose log the cluster continues.
         server_private_key: The key that controllers already know. The default is a new one.
-        write_extra_files: Gets the complete staging directory, before it is renamed to `directory`.
+        repository_url: Of a new repository, by default a directory. A takeover continues its own instead.
+        extra_files: Contents by their paths in `directory`.
+        replica_settings: Further keys of each `replica.toml`.
     """
-    directory = directory.absolute()
+    layout = ClusterLayout(directory.absolute())
+    if repository_url is not None and Path(normalize_url(repository_url)).is_relative_to(layout.directory):
+        raise InputError(f"the repository must outlive directory={layout.directory}; choose one outside it")
     try:
-        if directory.exists() and any(directory.iterdir()):
-            raise InputError(f"directory={directory} is not empty; a cluster is never overwritten")
-        create_directory_durably(directory.parent, 0o777)
-        with tempfile.TemporaryDirectory(dir=directory.parent, prefix=f".{directory.name}-") as temporary:
-            staging = ClusterLayout(Path(temporary) / "cluster")
-            server_key = PrivateKey(server_private_key) if server_private_key else PrivateKey.generate()
-            create_credentials(staging, addresses, bytes(server_key))
-            archive_path = Path(temporary) / "archive.sqlite"
-            authority_path = get_credentials_path(staging, addresses[0].name) / REPLICA_AUTHORITY_FILE
+        with stage_cluster(layout.directory) as staging:
+            paths = staging.layout
+            server_key = PrivateKey(server_private_key or staging.derive_server_key())
+            create_credentials(paths, addresses, bytes(server_key))
+            archive_path = paths.directory / "archive.sqlite"
+            authority_path = get_credentials_path(paths, addresses[0].name) / REPLICA_AUTHORITY_FILE
             key_digest = hash_server_key(bytes(server_key))
-            _write_archive(
-                archive_path,
-                source,
-                ClusterRecord(
-                    key_digest,
-                    bytes(server_key.public_key),
-                    tuple(addresses),
-                    authority_path.read_text(),
-                    earlier_public_keys,
-                ),
+            deployment = Deployment(
+                tuple(addresses),
+                authority_path.read_text(),
+                election_timeout_ms,
+                **{
+                    key: value
+                    for key, value in replica_settings.items()
+                    if key in Deployment.__struct_fields__
+                },
             )
-            _write_configs(
-                staging,
+            create_link = partial(staging.create_repository, repository_url, bytes(server_key), deployment)
+            _write_log(archive_path, source, addresses, create_link, bytes(server_key), paths.root_key_path)
+            with contextlib.closing(Archive(archive_path)) as archive:
+                public_key, authority_pem = bytes(server_key.public_key), deployment.replica_authority_pem
+                record = ClusterRecord(
+                    key_digest, public_key, tuple(addresses), authority_pem, earlier_public_keys
+                )
+                write_cluster_record(archive, record)
+                assert archive.state.repository is not None
+                keys = archive.state.keys
+                initial_log = InitialLog(archive.state.repository, archive.head_hash, record)
+                cluster_id = read_cluster_id(archive_path)  # a reader that closes last leaves temporary files
+            for address in addresses:
+                write_initial_log(get_credentials_path(paths, address.name), initial_log)
+            write_configs(
+                paths,
                 addresses,
                 bytes(server_key.public_key).hex(),
                 election_timeout_ms=election_timeout_ms,
-                cluster_id=read_cluster_id(archive_path),
+                cluster_id=cluster_id,
                 server_key_digest=key_digest,
+                **replica_settings,
             )
-            _distribute_archive(staging, addresses, archive_path)
-            write_extra_files(staging)
-            staging.directory.rename(directory)
-        sync_path(directory.parent)
+            if keys:
+                write_endpoint_keys(paths, public_key, keys.current.generation, keys.root)
+            _distribute_archive(paths, addresses, archive_path)
+            for name, content in extra_files.items():
+                write_file_durably(paths.directory / name, content)
     except (OSError, sqlite3.OperationalError) as error:
-        raise InputError(f"cannot create a cluster in directory={directory}: {error}") from error
-    return ClusterLayout(directory)
+        raise InputError(f"cannot create a cluster in directory={layout.directory}: {error}") from error
+    try:
+        with _open_initial_archive(layout) as archive:
+            upload_log(archive, bytes(server_key), deployment)
+    except UnreachableRepositoryError as error:
+        raise UnconfirmedChangeError(f"{error}; start the cluster in {layout.directory}") from error
+    return layout
 
 
 def check_existing_cluster(
@@ -129,13 +183,16 @@ def check_existing_cluster(
             raise InputError(f"{name}={value}, but the cluster in {layout.directory} has {existing_value}")
     if job is None:
         return
-    current, spec, coordinator_configs = _read_local_job(layout, addresses)
+    current, spec, coordinator_configs = _query_local_archive(layout, _read_job_settings)
     job = job.inherit_defaults(current.config)
     changes = [
         f"coordinator.{key}={value!r}"
-        for key, value in msgspec.structs.asdict(current.config.coordinator).items()
+        for key, value in current.config.coordinator.list_settings().items()
         if key not in inherited_settings
-        and all(getattr(job.coordinator, key) != getattr(config, key) for config in coordinator_configs)
+        and all(
+            job.coordinator.list_settings()[key] != config.list_settings()[key]
+            for config in coordinator_configs
+        )
     ] + list_job_changes(Job(current.config, None), Job(job, None))
     if not changes and current.inputs is not None:
         changes = list_job_changes(current, Job(job, capture_job_update(job, current, spec).inputs))
@@ -146,20 +203,53 @@ def check_existing_cluster(
         )
 
 
-def _read_local_job(
-    layout: ClusterLayout, addresses: Sequence[ReplicaEndpoints]
-) -> tuple[Job, PolicySpec, list[CoordinatorConfig]]:
-    """Return the job of the first intact archive, with its first and its current coordinator settings."""
-    for address in addresses:
+def _read_job_settings(archive: Archive) -> tuple[Job, PolicySpec, list[CoordinatorConfig]]:
+    """Return the job, with its first and its current coordinator settings."""
+    first_config = read_job_entry(archive.entries.read_entry, GENESIS_INDEX).config.coordinator
+    return read_job(archive), archive.state.spec, [first_config, archive.state.config]
+
+
+def _query_local_archive(layout: ClusterLayout, query: Callable[[Archive], Result]) -> Result:
+    """Return the result for the first intact archive."""
+    for address in load_administrator_config(layout.administrator_config_path).replicas:
         config = load_replica_config(layout.get_replica_config_path(address.name))
         path = config.archive_path if config.archive_path.exists() else config.initial_archive_path
         with (
             contextlib.suppress(FleetgradError, sqlite3.Error),
             contextlib.closing(Archive(path, read_only=True)) as archive,
         ):
-            first_config = read_job_entry(archive.entries.read_entry, GENESIS_INDEX).config.coordinator
-            return read_job(archive), archive.state.spec, [first_config, archive.state.config]
-    raise InputError(f"no archive in {layout.directory} has a readable job; omit --scenario and --set")
+            return query(archive)
+    raise InputError(f"no archive in {layout.directory} is readable; omit --scenario, --set and --repository")
+
+
+def _open_initial_archive(layout: ClusterLayout) -> contextlib.closing[Archive]:
+    """The cluster must not have started. A read-only connection would leave SQLite's temporary files."""
+    name = load_administrator_config(layout.administrator_config_path).replicas[0].name
+    path = load_replica_config(layout.get_replica_config_path(name)).initial_archive_path
+    return contextlib.closing(Archive(path))
+
+
+def read_repository_url(layout: ClusterLayout) -> str:
+    """The cluster must not have started."""
+    with _open_initial_archive(layout) as archive:
+        return _get_repository_url(archive)
+
+
+def _get_repository_url(archive: Archive) -> str:
+    return archive.state.repository.url if archive.state.repository else ""
+
+
+def check_existing_repository(layout: ClusterLayout, url: str) -> str:
+    """Return the normalized `url` if it is the cluster's repository, or can become its first one."""
+    url, current_url = normalize_url(url), _query_local_archive(layout, _get_repository_url)
+    if current_url not in ("", url):
+        raise InputError(
+            f"repository={url}, but the cluster in {layout.directory} has {current_url}; "
+            "omit --repository, and then run `fleetgrad repository init`"
+        )
+    if not current_url and open_store(url).list_names(""):
+        raise InputError(f"repository={url} is not empty, and is never overwritten")
+    return url
 
 
 def move_replica(layout: ClusterLayout, name: str, host: str) -> None:
@@ -172,10 +262,10 @@ def move_replica(layout: ClusterLayout, name: str, host: str) -> None:
         server_public_key = load_endpoints(layout.endpoints_path).server_public_key
         addresses = tuple(msgspec.structs.replace(a, host=host) if a.name == name else a for a in addresses)
         write_replica_credentials(layout, addresses[names.index(name)])
-        _write_configs(layout, addresses, server_public_key, moved_name=name)
+        write_configs(layout, addresses, server_public_key, moved_name=name)
 
 
-def _write_configs(
+def write_configs(
     layout: ClusterLayout,
     addresses: Sequence[ReplicaEndpoints],
     server_public_key: str,
@@ -196,14 +286,14 @@ def _write_configs(
             table["listen_host"] = select_listen_host(address.host)
         table = msgspec.to_builtins(convert_table(table, ReplicaConfig, str(path)))
         # An earlier release refuses keys that it does not know, and its clusters have no value for them.
-        write_file_durably(path, msgspec.toml.encode({k: v for k, v in table.items() if v != ""}))
+        write_file_durably(path, msgspec.toml.encode({k: v for k, v in table.items() if v not in ("", None)}))
     write_file_durably(
         layout.administrator_config_path, msgspec.toml.encode(AdministratorConfig(tuple(addresses)))
     )
-    endpoints = Endpoints(
-        server_public_key,
-        tuple(AgentEndpoint(a.name, a.host, a.agent_udp_port, a.agent_http_port) for a in addresses),
-    )
+    replicas = tuple(AgentEndpoint(a.name, a.host, a.agent_udp_port, a.agent_http_port) for a in addresses)
+    endpoints = Endpoints(server_public_key, replicas)
+    if layout.endpoints_path.exists():
+        endpoints = msgspec.structs.replace(load_endpoints(layout.endpoints_path), replicas=replicas)
     write_file_durably(layout.endpoints_path, msgspec.json.format(msgspec.json.encode(endpoints)), 0o644)
 
 
@@ -223,9 +313,33 @@ def _distribute_archive(
         sync_path(path.parent)
 
 
-def _write_archive(path: Path, source: JobConfig | Path, record: ClusterRecord) -> None:
+def _ends_with_takeover(archive: Archive) -> bool:
+    body = archive.entries.read_entry(archive.head_index).body
+    return isinstance(body, Restore) and body.repository is not None
+
+
+def _create_key_change(archive: Archive, private_key: bytes, root_key_path: Path) -> KeyChange | None:
+    """A test cluster is a fleet of its own, so that no certificate for it can be valid for real devices."""
+    keys, body = archive.state.keys, archive.entries.read_entry(archive.head_index).body
+    if keys is None or keys.current.digest == hash_server_key(private_key):
+        return None
+    if isinstance(body, Restore) and body.kind is RestoreKind.TEST:
+        keys = create_first_keys(private_key, ensure_root_key(root_key_path), keys.max_generation + 1)
+        return KeyChange(KeyAction.REPLACEMENT, keys)
+    return create_restored_keys(archive, keys, private_key, time.time())
+
+
+def _write_log(
+    path: Path,
+    source: JobConfig | Path,
+    addresses: Sequence[ReplicaEndpoints],
+    create_link: Callable[[], RepositoryLink],
+    private_key: bytes,
+    root_key_path: Path,
+) -> None:
+    """`create_link` is called last, so that an invalid `source` leaves no repository behind."""
     if isinstance(source, Path):
-        verify_archive(source)
+        verify_archive(source, is_complete=not is_large_archive(source))
         with (
             contextlib.closing(Archive(source, read_only=True)) as source_archive,
             contextlib.closing(sqlite3.connect(path)) as connection,
@@ -234,8 +348,27 @@ def _write_archive(path: Path, source: JobConfig | Path, record: ClusterRecord) 
                 raise InputError(f"archive={source} has no entries")
             source_archive.connection.backup(connection)
     with contextlib.closing(Archive(path)) as archive:
-        write_cluster_record(archive, record)
+        bodies: list[EntryBody] = []
         if not isinstance(source, Path):
             # A cluster on a faster clock has only simulated devices.
             rollout = create_rollout(INITIAL_FRACTION) if source.coordinator.time_scale == 1 else None
-            archive.append_entries([create_genesis_entry(source, time.time(), rollout)])
+            genesis = create_genesis(source, rollout)
+            keys = create_first_keys(private_key, ensure_root_key(root_key_path))
+            bodies = [msgspec.structs.replace(genesis, keys=keys, repository=create_link())]
+        elif not _ends_with_takeover(archive):
+            bodies = [FormatUpgrade(LOG_FORMAT)] if archive.state.log_format < LOG_FORMAT else []
+            bodies.append(RepositoryChange(create_link(), is_automatic=True))
+            if membership := archive.state.membership:  # A `Restore` entry would have ended it.
+                records = tuple(map(ReplicaRecord, addresses))
+                bodies.append(MembershipChange(Membership(membership.version + 1, records)))
+        if isinstance(source, Path) and (change := _create_key_change(archive, private_key, root_key_path)):
+            bodies.append(change)
+        for body in bodies:
+            archive.append_entries([create_entry(archive.entries.state, body, time.time())])
+
+
+def upload_log(archive: Archive, server_private_key: bytes, deployment: Deployment) -> None:
+    link = archive.state.repository
+    assert link is not None
+    repository = open_linked_repository(open_store(link.url), link, server_private_key)
+    create_uploader(archive, repository, link.epoch, deployment).upload_log(archive)

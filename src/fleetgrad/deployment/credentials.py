@@ -2,7 +2,8 @@
 
 Certificates neither expire nor appear on a revocation list. They are revoked by replacing their authority, in
 two steps. After the first, replicas trust all replica authorities and present a chain that is valid under
-each, so they can restart in any order. The second removes the old ones (journal/certificate-rotation.md).
+each, so they can restart in any order. The second removes the old ones
+(journal/decisions/certificate-rotation.md).
 """
 
 import re
@@ -71,6 +72,12 @@ def _list_replica_authorities(layout: ClusterLayout) -> list[str]:
 def _read_replica_authorities(layout: ClusterLayout) -> list[CertifiedKey]:
     """Return the trusted authorities. The last one issues certificates."""
     return [_read_authority(layout, name) for name in _list_replica_authorities(layout)]
+
+
+def check_authorities(layout: ClusterLayout) -> None:
+    """Raises InputError unless `write_replica_credentials` can issue a certificate."""
+    _read_replica_authorities(layout)
+    _read_authority(layout, _ADMINISTRATOR)
 
 
 def _write_trusted_replica_authorities(directory: Path, authorities: Sequence[CertifiedKey]) -> None:

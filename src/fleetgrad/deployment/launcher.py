@@ -185,13 +185,17 @@ def _is_running(layout: ClusterLayout, config_path: Path, config: ReplicaConfig)
     return find_supervisor(config_path) is not None or (is_internal and is_directory_locked(config.data_path))
 
 
-def start_cluster(layout: ClusterLayout, timeout_seconds: float) -> list[ReplicaReport]:
+def start_cluster(
+    layout: ClusterLayout, timeout_seconds: float, names: Sequence[str] = ()
+) -> list[ReplicaReport]:
     """Start the replicas that are not running, and wait until all serve. On an error, stop them again.
 
+    With `names`, only those are started and awaited.
     A copy of a cluster has the same ports and certificates, so an answer alone does not identify a replica.
     """
     with lock_directory(layout.directory):
-        configs = {path: load_replica_config(path) for path in list_config_paths(layout).values()}
+        paths = [path for name, path in list_config_paths(layout).items() if name in names or not names]
+        configs = {path: load_replica_config(path) for path in paths}
         stopped_paths = [path for path, config in configs.items() if not _is_running(layout, path, config)]
         for path in stopped_paths:
             if _is_port_in_use(configs[path]):

@@ -53,6 +53,7 @@ class LocalCluster:
         hosts: One host per replica instead of loopback, such as the addresses of network namespaces.
         command_prefixes: By replica name, a command that executes the supervisor, such as `taskset -c 0,1`.
         storage_only: Run only etcd and the archivers.
+        replica_settings: Further keys of each `replica.toml` of a new cluster.
     """
 
     def __init__(
@@ -65,6 +66,7 @@ class LocalCluster:
         hosts: Sequence[str] = (),
         command_prefixes: Mapping[str, Sequence[str]] | None = None,
         storage_only: bool = False,
+        replica_settings: Mapping[str, object] = {},
     ) -> None:
         self.layout = ClusterLayout(directory.absolute())
         self._command_prefixes = command_prefixes or {}
@@ -77,7 +79,7 @@ class LocalCluster:
                 base_port = DEFAULT_BASE_PORT if hosts else resources.enter_context(reserve_local_ports())
                 hosts = hosts or [LOOPBACK_HOST] * replica_count
                 addresses = assign_addresses(hosts, base_port, gateway_worker_count)
-                create_cluster(directory, source or JobConfig(), addresses)
+                create_cluster(directory, source or JobConfig(), addresses, replica_settings=replica_settings)
             self.config_paths = launcher.list_config_paths(self.layout)
             self.configs = {name: load_replica_config(path) for name, path in self.config_paths.items()}
             for config in self.configs.values():
@@ -85,6 +87,12 @@ class LocalCluster:
                     prepare_data_directory(config)  # callers may read an archive before the first start
             self._resources = resources.pop_all()
         self.names = list(self.configs)
+
+    def reload_configs(self) -> None:
+        """Read the replicas of the directory again, after an addition. Removed ones stay until they stop."""
+        self.config_paths |= (paths := launcher.list_config_paths(self.layout))
+        self.configs |= {name: load_replica_config(path) for name, path in paths.items()}
+        self.names = list(paths)
 
     def __enter__(self) -> Self:
         try:

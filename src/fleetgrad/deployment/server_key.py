@@ -12,10 +12,11 @@ from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.tls import SERVER_KEY_FILE
 
 
-def confirm_public_key(client: AdminClient) -> bytes:
+def confirm_server_key(client: AdminClient) -> ServerKey:
     """Return the key of all replicas that answer. One of a release before 0.7.0 serves even a damaged key."""
     config = AdministratorConfig(tuple(client.replicas), str(client.credentials_path))
-    public_key = client.get_server_key().public_key
+    if (server_key := client.get_server_key()).root:  # each replica has compared its key with the log
+        return server_key
 
     def fetch_public_key(replica: ReplicaEndpoints) -> bytes | None:
         with contextlib.suppress(api.UnavailableError):
@@ -29,9 +30,9 @@ def confirm_public_key(client: AdminClient) -> bytes:
     with ThreadPoolExecutor() as executor:
         results = zip(client.replicas, executor.map(fetch_public_key, client.replicas), strict=True)
         keys = {replica.name: key.hex() for replica, key in results if key}
-    if set(keys.values()) - {public_key.hex()}:
+    if set(keys.values()) - {server_key.public_key.hex()}:
         raise FleetgradError(
             f"a replica's server key is damaged: public_keys={keys}; replace {SERVER_KEY_FILE} where the key "
             "differs from that in endpoints.json, and restart that replica"
         )
-    return public_key
+    return server_key

@@ -101,18 +101,19 @@ def verify_replicas(directory: Path) -> VerificationReport:
     verified_log: LogSummary | None = None
     results = []
     states = {replica.name: replica.state for replica in cluster_client.get_status().replicas}
-    for replica in cluster_client.replicas:
-        if states.get(replica.name) == STORAGE_ONLY_STATE:
-            read_pages = partial(_iterate_archiver_pages, cluster_client, replica.name, head_index)
+    known_names = {replica.name for replica in cluster_client.replicas}
+    for name, state in states.items():
+        if state == STORAGE_ONLY_STATE or name not in known_names:
+            read_pages = partial(_iterate_archiver_pages, cluster_client, name, head_index)
         else:
-            client = AdminClient(directory, _REPLICA_TIMEOUT_SECONDS, replica.name)
+            client = AdminClient(directory, _REPLICA_TIMEOUT_SECONDS, name)
             read_pages = partial(client.iterate_entry_pages, 1, head_index)
         try:
             log = verify_log(read_pages, checks_policies=verified_log is None)
         except (ChainError, InputError, UnavailableError) as error:
-            results.append(ReplicaVerification(replica.name, str(error)))
+            results.append(ReplicaVerification(name, str(error)))
             continue
         verified_log = verified_log or log
         problem = f"head_hash={log.head_hash} differs from {verified_log.head_hash}"
-        results.append(ReplicaVerification(replica.name, "ok" if log == verified_log else problem))
+        results.append(ReplicaVerification(name, "ok" if log == verified_log else problem))
     return VerificationReport(all(replica.result == "ok" for replica in results), verified_log, results)

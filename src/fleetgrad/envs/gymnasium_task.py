@@ -1,11 +1,12 @@
 """Any Gymnasium environment as a `Task`: one environment instance per row."""
 
 import atexit
+import contextlib
 import logging
 import math
 import re
 import weakref
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import cached_property, partial
 from operator import methodcaller
 from typing import Any, TypeAlias, cast
@@ -19,7 +20,15 @@ from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.environment import EnvironmentConfig
 from fleetgrad.config.files import import_object
 from fleetgrad.envs.observation_scaling import choose_scaling
-from fleetgrad.envs.ranges import Ranges, get_simulator_ranges, override_ranges
+from fleetgrad.envs.ranges import (
+    ParameterSource,
+    Ranges,
+    create_within_ranges,
+    get_simulator_ranges,
+    is_within_ranges,
+    override_ranges,
+)
+from fleetgrad.envs.shared_state import detect_shared_state
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.episode_source import ObservationField, Population
@@ -44,12 +53,20 @@ def _drain_environments(environments: dict[int, Environment], release: Callable[
 
 
 class GymnasiumEpisodes:
-    """Up to `max_failure_count` episodes that raise or diverge end with a reward of NaN. Others raise."""
+    """Up to `max_failure_count` episodes that raise or diverge end with a reward of NaN. Others raise.
+
+    Failures of `extrapolated_rows`, whose options are outside the declared ranges, do not count.
+    """
 
     def __init__(
-        self, task: "GymnasiumTask", environments: list[Environment], seeds: list[int], max_failure_count: int
+        self,
+        task: "GymnasiumTask",
+        environments: list[Environment],
+        seeds: list[int],
+        max_failure_count: int,
+        extrapolated_rows: frozenset[int] = frozenset(),
     ) -> None:
-        self._task = task
+        self._task, self._extrapolated_rows = task, extrapolated_rows
         self._running = dict(enumerate(environments))
         self._step_count = 0
         self._remaining_failure_count = max_failure_count
@@ -76,10 +93,11 @@ class GymnasiumEpisodes:
         self._store_observation(row, self._require_tuple("reset", result, 2)[0])
 
     def _fail_row(self, row: int, error: Exception) -> None:
-        if not self._remaining_failure_count:
-            raise error
-        logger.warning("omitting a failed episode of the simulator: %r", error)
-        self._remaining_failure_count -= 1
+        if row not in self._extrapolated_rows:
+            if not self._remaining_failure_count:
+                raise error
+            logger.warning("omitting a failed episode of the simulator: %r", error)
+            self._remaining_failure_count -= 1
         self._failed_rows.append(row)
         self.raw_observations[row] = self._task.observation_offsets
         if row in self._running:
@@ -87,8 +105,8 @@ class GymnasiumEpisodes:
 
     def _fail_diverged_rows(self, name: str, values: FloatArray) -> None:
         """`_require_finite` reports the rows that remain."""
-        if self._remaining_failure_count and not (is_finite := np.isfinite(values)).all():
-            for row in np.flatnonzero(~is_finite.all(axis=1))[: self._remaining_failure_count].tolist():
+        for row in np.flatnonzero(~np.isfinite(values).all(axis=1)).tolist():
+            if self._remaining_failure_count or row in self._extrapolated_rows:
                 self._fail_row(row, FloatingPointError(f"non-finite {name} at step={self._step_count}"))
 
     def _require_tuple(self, method_name: str, result: Any, length: int) -> tuple[Any, ...]:
@@ -170,13 +188,17 @@ def _has_finite_range(space: spaces.Box) -> bool:
 
 
 class GymnasiumTask:
+    parameter_source: ParameterSource | None = None
+
     def __init__(
         self,
         config: EnvironmentConfig,
         create_environment: Callable[..., Environment],
         sample: Environment,
         scales_by_samples: bool,
+        simulator_sample: Environment | None = None,
     ) -> None:
+        """The default scaling follows the bounds of `simulator_sample`, if that has other options."""
         self.name = config.name
         self._config = config
         self._create_environment = create_environment
@@ -185,9 +207,10 @@ class GymnasiumTask:
         self._simulator_option_ranges = config.member_options | config.simulator.ranges
         # With `simulator_options`, the simulator differs from every member on purpose.
         self.simulator_ranges = {} if config.simulator_options else self._simulator_option_ranges
+        self.simulator_limits = getattr(sample.unwrapped, "simulator_limits", {})
         self.is_simulator_exact = config.has_uniform_options and config.simulator.is_exact is not False
         self._idle_environments: list[Environment] = []
-        self._open_environments = {id(sample): sample}
+        self._open_environments = {id(sample.unwrapped): sample}
         # Registered here, so that it runs before the exit handlers of the environment's own libraries.
         atexit.register(
             weakref.finalize(self, _drain_environments, self._open_environments, methodcaller("close"))
@@ -198,7 +221,9 @@ class GymnasiumTask:
         if horizon is None:
             raise InputError(f"environment {self.name!r} has no max_episode_steps; set environment.horizon")
         self.horizon = horizon
-        flat_space = sample.observation_space
+        flat_space = (
+            simulator_sample if simulator_sample and scales_by_samples else sample
+        ).observation_space
         flat_space = spaces.flatten_space(flat_space) if flat_space.is_np_flattenable else flat_space
         if not isinstance(flat_space, spaces.Box):
             raise InputError(f"environment {self.name!r}: observation_space={flat_space} has no fixed size")
@@ -222,6 +247,8 @@ class GymnasiumTask:
             raise InputError(
                 f"environment {self.name!r}: action_space={space}; expected Discrete or a bounded float Box"
             )
+        self.module_names = [base.__module__ for base in type(sample.unwrapped).__mro__]
+        self._check_instances_are_independent()
         self.release_environment(sample)
         sampler = self._sample_observations if scales_by_samples else None
         self.observation_offsets, self._scales = choose_scaling(config, flat_space, sampler)
@@ -232,10 +259,29 @@ class GymnasiumTask:
             )
         }
 
+    def _check_instances_are_independent(self) -> None:
+        first, second = (self._acquire_environment(_choose_sample_options(self._config)) for _ in range(2))
+        actions = np.zeros(1, int) if self.action_kind == "discrete" else np.full((1, self.action_size), 0.5)
+        is_shared = False
+        with contextlib.suppress(Exception):  # `GymnasiumEpisodes` reports or omits an episode that fails
+            is_shared = detect_shared_state(
+                first, second, self.convert_actions(actions)[0], self.flatten_observation
+            )
+        self.close_environment(first)
+        self.close_environment(second)
+        if is_shared:
+            raise InputError(
+                f"environment {self.name!r}: an episode of one instance changes that of another; "
+                "keep the state in each instance, and not in a class, a module or a shared object"
+            )
+
     def _sample_observations(self, step_count: int | None) -> FloatArray:
-        """Return the raw observations of a few seeded episodes with random actions. Non-finite ones are 0."""
+        """Return the raw observations of a few simulator episodes with random actions. Non-finite ones are 0.
+
+        The keys are the fleet's, so a simulator with the fleet's ranges gives the fleet's own episodes.
+        """
         indexes, rng = np.arange(_SAMPLE_ROW_COUNT), np.random.default_rng(0)
-        episodes = self.start_episodes("fleet", indexes, indexes)
+        episodes = self._start_members("simulator", "fleet", indexes, indexes)
         samples = [episodes.raw_observations.copy()]
         for _ in range(step_count or self.horizon):
             draws = rng.uniform(-1, 1, (len(indexes), self.action_size))
@@ -262,8 +308,13 @@ class GymnasiumTask:
             return self._idle_environments.pop()
         except IndexError:
             environment = self._create_environment(**options)
-            self._open_environments[id(environment)] = environment
-            return environment
+        if id(environment.unwrapped) in self._open_environments:
+            raise InputError(
+                f"environment {self.name!r} returned the same instance twice; "
+                "episodes run concurrently, so create a new instance at every call"
+            )
+        self._open_environments[id(environment.unwrapped)] = environment
+        return environment
 
     def release_environment(self, environment: Environment) -> None:
         if self._is_reusable:
@@ -272,25 +323,41 @@ class GymnasiumTask:
             self.close_environment(environment)
 
     def close_environment(self, environment: Environment) -> None:
-        if self._open_environments.pop(id(environment), None) is not None:
+        if self._open_environments.pop(id(environment.unwrapped), None) is not None:
             environment.close()
 
     def start_episodes(
         self, population: Population, member_indexes: IntArray, episode_seeds: IntArray
     ) -> GymnasiumEpisodes:
+        return self._start_members(population, population, member_indexes, episode_seeds)
+
+    def _start_members(
+        self,
+        population: Population,
+        key_population: Population,
+        member_indexes: IntArray,
+        episode_seeds: IntArray,
+    ) -> GymnasiumEpisodes:
         config = self._config
-        member_keys = derive_member_keys(config.seed, population, member_indexes)
+        member_keys = derive_member_keys(config.seed, key_population, member_indexes)
         ranges = self._simulator_option_ranges if population == "simulator" else config.member_options
         fractions = (draw_uniform(member_keys, len(ranges)).T + 1) / 2
         overrides = config.simulator_options if population == "simulator" else {}
-        environments = [
-            self._acquire_environment(config.options | _choose_options(ranges, row) | overrides)
-            for row in fractions.tolist()
-        ]
+        options = [_choose_options(ranges, row) for row in fractions.tolist()]
+        extrapolated_rows: frozenset[int] = frozenset()
+        if self.parameter_source and population == "simulator":
+            columns, rows = self.parameter_source(member_indexes), range(len(options))
+            options = [{name: float(columns[name][row]) for name in ranges} for row in rows]
+            extrapolated_rows = frozenset(row for row in rows if not is_within_ranges(options[row], ranges))
+
+        def acquire_environment(values: Mapping[str, float]) -> Environment:
+            return self._acquire_environment({**config.options, **values, **overrides})
+
+        environments = [create_within_ranges(acquire_environment, values, ranges) for values in options]
         # 32-bit seeds, because environments often pass them on to libraries with that limit.
         seeds = derive_keys(member_keys, episode_seeds) >> np.uint64(32)
         max_failure_count = int(_MAX_FAILED_FRACTION * len(seeds)) if population == "simulator" else 0
-        return GymnasiumEpisodes(self, environments, seeds.tolist(), max_failure_count)
+        return GymnasiumEpisodes(self, environments, seeds.tolist(), max_failure_count, extrapolated_rows)
 
     def get_member_labels(self, population: Population, member_indexes: IntArray) -> list[str]:
         return [self.name] * len(member_indexes)
@@ -344,6 +411,10 @@ def _choose_options(ranges: Ranges, fractions: list[float]) -> dict[str, float]:
     return {name: low + fraction * (high - low) for (name, (low, high)), fraction in pairs}
 
 
+def _choose_sample_options(config: EnvironmentConfig) -> dict[str, Any]:
+    return config.options | _choose_options(config.member_options, [0.5] * len(config.member_options))
+
+
 def create_external_task(config: EnvironmentConfig, scales_by_samples: bool) -> Task:
     """Create the task for a Gymnasium ID, or for a callable that returns an environment or a `Task`."""
     if re.fullmatch(r"[\w.]+:[\w.]+", config.name):
@@ -352,17 +423,19 @@ def create_external_task(config: EnvironmentConfig, scales_by_samples: bool) -> 
         create_environment = partial(
             gymnasium.make, config.name, max_episode_steps=config.horizon, disable_env_checker=True
         )
-    options = config.options | _choose_options(config.member_options, [0.5] * len(config.member_options))
+    options = _choose_sample_options(config)
     ranges = config.simulator.ranges
     simulator_options = _choose_options(ranges, [0.5] * len(ranges)) | config.simulator_options
     try:
         sample = create_environment(**options)
+        simulator_sample = None
         if simulator_options and isinstance(sample, gymnasium.Env):
-            create_environment(**options | simulator_options).close()
+            simulator_sample = create_environment(**options | simulator_options)
+            simulator_sample.close()
     except (gymnasium.error.Error, ImportError, OSError, TypeError, ValueError) as error:
         raise InputError(f"cannot create the environment name={config.name!r}: {error}") from error
     if isinstance(sample, gymnasium.Env):
-        return GymnasiumTask(config, create_environment, sample, scales_by_samples)
+        return GymnasiumTask(config, create_environment, sample, scales_by_samples, simulator_sample)
     if hasattr(sample, "start_episodes"):
         if ranges:
             sample.simulator_ranges = override_ranges(get_simulator_ranges(sample), ranges)

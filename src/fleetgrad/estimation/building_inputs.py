@@ -16,7 +16,7 @@ from fleetgrad.estimation.building_model.observations import (
     HOME_OBSERVATION_SCHEMA,
 )
 from fleetgrad.estimation.building_model.population import Nameplate, complete_home_nameplate
-from fleetgrad.estimation.clock_changes import find_day_lengths, find_first_shifted_hour, get_time_zone
+from fleetgrad.estimation.clock_changes import find_first_shifted_hour
 
 PLAN_RANGES = {
     "outdoor_temperatures": (-60, 60),
@@ -37,7 +37,7 @@ class DayPlan(NamedTuple):
     """
 
     date: datetime.date
-    """A `datetime` with a `ZoneInfo` also determines whether and when the clock changes."""
+    """For an array of 23 or 25 values, it must be a `datetime` with the building's `ZoneInfo`."""
     outdoor_temperatures: ArrayLike  # °C, forecast
     irradiance: ArrayLike  # kW/m², forecast
     prices: ArrayLike  # currency units per kWh
@@ -107,26 +107,15 @@ def convert_readings(readings: Readings | None) -> Readings:
     return Readings(*(convert_number(getattr(readings, name, None), *limits) for name, limits in ranges))
 
 
-def select_plan_arrays(plan: DayPlan | None) -> dict[str, FloatArray]:
-    """Return the arrays of `plan` whose length is valid.
-
-    23 or 25 values are valid if the date has that many hours in its time zone. Without one, they are valid
-    if all arrays have that many, or if the date has in some zone.
-    """
-    arrays = {name: _convert_values(getattr(plan, name, None), *PLAN_RANGES[name]) for name in PLAN_RANGES}
-    lengths, date = {len(values) for values in arrays.values()}, getattr(plan, "date", None)
-    valid_lengths = lengths & {HOUR_COUNT - 1, HOUR_COUNT + 1}
-    if valid_lengths and (len(lengths) > 1 or get_time_zone(date)):
-        valid_lengths &= find_day_lengths(date) if isinstance(date, datetime.date) else set()
-    return {name: values for name, values in arrays.items() if len(values) in {HOUR_COUNT, *valid_lengths}}
-
-
 def convert_plan(plan: DayPlan | None) -> dict[str, FloatArray]:
     """Return each array of `plan` with one value for each of the 24 hours of the clock."""
     arrays, hours = {name: np.full(HOUR_COUNT, np.nan) for name in PLAN_RANGES}, np.arange(HOUR_COUNT)
-    for name, values in select_plan_arrays(plan).items():
-        is_shifted = hours >= find_first_shifted_hour(len(values), getattr(plan, "date", None))
-        arrays[name][:] = values.take(hours + (len(values) - HOUR_COUNT) * is_shifted, mode="clip")
+    for name, limits in PLAN_RANGES.items():
+        values = _convert_values(getattr(plan, name, None), *limits)
+        first_hour = find_first_shifted_hour(len(values), getattr(plan, "date", None))
+        if first_hour is not None and len(values):
+            shifts = (len(values) - HOUR_COUNT) * (hours >= first_hour)
+            arrays[name][:] = values.take(hours + shifts, mode="clip")
     return arrays
 
 

@@ -17,7 +17,6 @@ from fleetgrad.estimation.building_model.days import (
     select_heating_days,
 )
 from fleetgrad.estimation.building_model.fitting import BuildingLog
-from fleetgrad.estimation.building_model.observations import Observer
 from fleetgrad.estimation.building_model.population import Nameplate
 from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE
 from fleetgrad.estimation.building_model.thermal import compute_heating_limit
@@ -69,7 +68,6 @@ class DayRecord:
     setpoints: FloatArray = field(default_factory=create_missing_hours)
     heating_setpoints: FloatArray = field(default_factory=create_missing_hours)
     is_policy: FloatArray = field(default_factory=create_missing_hours)  # NaN if the occupant decided
-    call_counts: FloatArray = field(default_factory=lambda: np.zeros(HOUR_COUNT))
     # Known at its end.
     end_temperatures: FloatArray = field(default_factory=create_missing_hours)
     load_ratios: FloatArray = field(default_factory=create_missing_hours)
@@ -144,14 +142,6 @@ class DayRecord:
         offsets = preferred - self.heating_setpoints if self.is_heating else self.setpoints - preferred
         offsets[hour:] = np.nan
         return offsets[:, None] / SETPOINT_RANGE
-
-    def compute_observations(self, nameplate: Nameplate, hour: int) -> FloatArray:
-        """Return the policy's input at the start of `hour`, with shape (1, observation_size)."""
-        temperatures = _fill_gaps(self.start_temperatures[: hour + 1])[:, None]
-        observer = Observer(nameplate, create_days([self]), temperatures[0])
-        for temperature, load_ratio in zip(temperatures[1:], np.nan_to_num(self.load_ratios), strict=False):
-            observer.record_hour(temperature, load_ratio * nameplate.reference_capacity)
-        return observer.get_observations(hour)
 
 
 def _fill_gaps(values: FloatArray) -> FloatArray:

@@ -1,7 +1,7 @@
-"""Adapts a day's actions to one home, by gradient ascent of the return on its fitted model.
+"""Adapts a day's actions to one building, by gradient ascent of the return on its fitted model.
 
-The shared policy observes only the nameplate. The model also has the thermostat's offset, droop and swing,
-the equipment's real output and the thermal mass.
+The shared policy observes only the nameplate. The model also has the thermal mass, the heat loss and the
+gains, and in a home the thermostat's offset, droop and swing and the equipment's real output.
 """
 
 import numpy as np
@@ -13,15 +13,21 @@ from fleetgrad.estimation.building_model.problem import SETPOINT_RANGE, ControlP
 MAX_ACTION_CHANGE = 1.5 / SETPOINT_RANGE
 _STEP_COUNT = 12
 _FIRST_STEP_SIZE = 0.35 / SETPOINT_RANGE
-_ACTION_NOISE = 0.15 / SETPOINT_RANGE
+_ACTION_NOISE, _HOME_ACTION_NOISE = 0.08 / SETPOINT_RANGE, 0.15 / SETPOINT_RANGE
 """Smooths the return, whose slope jumps wherever a stage starts or saturates."""
 _MOMENTUM_DECAY, _SQUARE_DECAY = 0.6, 0.9
 _HEATING_LIMIT_RATIO, _COOLING_LIMIT_RATIO = 1.1, 0.8
 """Of `estimate_thermostat_peaks`, which has a wider margin for heating. Both give about 0.7 of the peak."""
-_SEASON_PEAK_PRICE_RATIO = 5.0
+_PEAK_PRICE_RATIO, _SEASON_PEAK_PRICE_RATIO = 2.0, 5.0
 _HARD_DAY_RATIO = 0.8
 _MIN_THRESHOLD_SHARE = 0.4
 """Of the reward's threshold, so that load can still move in a mild season."""
+
+
+def raise_peak_price(problem: ControlProblem) -> None:
+    """Compensate for the model's error: a plan at the threshold exceeds it in half of the buildings."""
+    thresholds, prices = problem.peak_charge
+    problem.peak_charge = thresholds, _PEAK_PRICE_RATIO * prices
 
 
 def limit_season_peak(problem: ControlProblem, season_peaks: FloatArray) -> None:
@@ -67,8 +73,9 @@ def refine_actions(
     day_count = problem.initial_state.shape[1] // building_count
     low, high = (np.clip(actions + sign * max_change, min_actions, max_actions) for sign in (-1, 1))
     actions, momentum, squares = np.clip(actions, low, high), np.zeros_like(actions), np.zeros_like(actions)
+    deviation = _HOME_ACTION_NOISE if problem.buildings.nameplate.is_home else _ACTION_NOISE
     for step in range(_STEP_COUNT):
-        noise = _ACTION_NOISE * rng.standard_normal((HOUR_COUNT, 1, day_count // 2))
+        noise = deviation * rng.standard_normal((HOUR_COUNT, 1, day_count // 2))
         samples = actions[..., None] + np.concatenate([noise, -noise], axis=2)
         gradients = compute_action_gradients(problem, samples.reshape(HOUR_COUNT, -1))
         gradients = gradients.reshape(samples.shape).mean(axis=2)

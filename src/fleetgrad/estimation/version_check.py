@@ -26,7 +26,12 @@ from fleetgrad.estimation.building_model.problem import (
 )
 from fleetgrad.estimation.hashing import derive_member_keys
 from fleetgrad.estimation.own_building import OwnBuildingTask
-from fleetgrad.estimation.refinement import MAX_ACTION_CHANGE, limit_season_peak, refine_actions
+from fleetgrad.estimation.refinement import (
+    MAX_ACTION_CHANGE,
+    limit_season_peak,
+    raise_peak_price,
+    refine_actions,
+)
 from fleetgrad.estimation.trajectories import compute_deployed_returns
 from fleetgrad.policy.spec import PolicySpec
 
@@ -48,7 +53,7 @@ class Choice(IntEnum):
     OWN_THERMOSTAT = 0
     """The occupant's setpoints, or the operator's schedule."""
     BAND_EDGE = 1
-    """The cheapest constant setpoint within the comfort band. A home refines it like a version's actions."""
+    """The cheapest constant setpoint within the comfort band. It is refined like a version's actions."""
     BEST_VERSION = 2
     LATEST_VERSION = 3
 
@@ -154,17 +159,16 @@ class TodayCheck:
 
     def continue_proposal(self, proposal: Proposal, limits: ActionLimits) -> Proposal:
         """Return the occupant's own `proposal`, rated so that it compares with refined ones."""
-        if not self.task.nameplate.is_home:
-            return proposal
         return self.days.run_actions(proposal.actions.clip(*limits))
 
     def refine_proposals(self, proposals: Sequence[Proposal], limits: ActionLimits) -> list[Proposal]:
-        """Adapt `proposals` to each home, on other weather than rates them. Other buildings keep them."""
-        if not self.task.nameplate.is_home:
-            return list(proposals)
+        """Adapt `proposals` to each building, on other weather than rates them."""
         count, actions = len(proposals), np.hstack([proposal.actions for proposal in proposals])
         problem = self._vary_weather(_REFINEMENT_SEEDS, count)
-        limit_season_peak(problem, np.tile(self._season_peaks, count).repeat(len(_REFINEMENT_SEEDS)))
+        if self.task.nameplate.is_home:
+            limit_season_peak(problem, np.tile(self._season_peaks, count).repeat(len(_REFINEMENT_SEEDS)))
+        else:
+            raise_peak_price(problem)
         day_count = len(self.task.midnight_temperatures) // len(self.midnight_temperatures)
         max_change = MAX_ACTION_CHANGE * min(day_count / _TRUSTED_DAY_COUNT, 1)
         refined = refine_actions(problem, actions, max_change, *np.tile(limits, count))

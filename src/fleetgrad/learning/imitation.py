@@ -2,6 +2,9 @@
 
 They are computed once and committed, so every machine has the same version 0. They use about as many
 coefficients as fit one datagram.
+
+Invariant: they depend on the job's description of the simulator, and not on that of the fleet. A building job
+that keeps the default simulator describes neither, and gets the built-in buildings and their schedule.
 """
 
 from collections.abc import Callable
@@ -22,7 +25,9 @@ from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.baselines import (
     Schedule,
     plan_schedule_actions,
+    plan_seasonal_actions,
 )
+from fleetgrad.estimation.episode_source import Population
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.heads import GaussianHead
@@ -58,9 +63,7 @@ def create_initial_coefficients(config: PolicyConfig, basis: BlockBasis, task: T
         return Coefficients(basis.spec.block_size)
     with threadpool_limits(1):  # rounding, and so the result, would depend on the number of threads
         if isinstance(task, BuildingTask):
-            return _fit_examples(
-                basis, partial(_record_schedule, task, load_schedule(config) or task.default_schedule)
-            )
+            return _fit_examples(basis, _create_schedule_recorder(task, load_schedule(config)))
         return _fit_examples(basis, partial(_record_controller, task, import_object(name)))
 
 
@@ -71,10 +74,23 @@ def load_schedule(config: PolicyConfig) -> Schedule | None:
     return cast(Schedule, import_object(config.initial_schedule))
 
 
-def _record_schedule(task: BuildingTask, schedule: Schedule, rng: np.random.Generator) -> _Examples:
+def _create_schedule_recorder(
+    task: BuildingTask, schedule: Schedule | None
+) -> Callable[[np.random.Generator], _Examples]:
+    if task.has_default_simulator:
+        return partial(_record_schedule, task, "fleet", schedule or task.default_schedule)
+    # Neither tuning nor imitation constrains the actions at prices and events that the simulator lacks.
+    task = task.add_other_programmes()
+    schedule = schedule or partial(plan_seasonal_actions, schedules=task.tune_schedules("simulator"))
+    return partial(_record_schedule, task, "simulator", schedule)
+
+
+def _record_schedule(
+    task: BuildingTask, population: Population, schedule: Schedule, rng: np.random.Generator
+) -> _Examples:
     """Run `schedule` on new days."""
     member_indexes, episode_seeds = rng.integers(2**31, size=(2, _DAYS_PER_STEP))
-    episodes = task.start_episodes("fleet", member_indexes, episode_seeds)
+    episodes = task.start_episodes(population, member_indexes, episode_seeds)
     problem = episodes.problem
     actions, observations = plan_schedule_actions(schedule, problem.days), []
     for hour_actions in actions + _ACTION_NOISE * rng.standard_normal(actions.shape):
@@ -105,19 +121,20 @@ def _call_controller(task: Task, controller: Any, observations: FloatArray) -> F
 
 
 def _record_controller(task: Task, controller: Any, rng: np.random.Generator) -> _Examples:
-    """Run `controller` on new episodes of any task, and keep a sample of their steps."""
+    """Run `controller` on new episodes of any task's simulator, and keep a sample of their finite steps."""
     row_count = max(_EXAMPLES_PER_STEP // task.horizon, _MIN_EPISODES_PER_STEP)
-    episodes = task.start_episodes("fleet", *rng.integers(2**31, size=(2, row_count)))
+    episodes = task.start_episodes("simulator", *rng.integers(2**31, size=(2, row_count)))
     observations, targets, finished = [], [], np.zeros(row_count, np.bool_)
     for _ in range(task.horizon):
         current = episodes.get_observations()
-        actions = target = _call_controller(task, controller, current)
+        is_kept = ~finished & np.isfinite(current).all(axis=1)
+        actions = target = _call_controller(task, controller, np.nan_to_num(current, posinf=0, neginf=0))
         if task.action_kind == "discrete":
             target = np.where(actions[:, None] == np.arange(task.action_size), 1.0, -1.0)
         else:
             actions = np.clip(actions + _ACTION_NOISE * rng.standard_normal(actions.shape), -1, 1)
-        observations.append(current[~finished])
-        targets.append(target[~finished])
+        observations.append(current[is_kept])
+        targets.append(target[is_kept])
         if (finished := episodes.step(actions)[1]).all():
             break
     rows = rng.permutation(sum(map(len, targets)))[:_EXAMPLES_PER_STEP]

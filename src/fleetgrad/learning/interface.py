@@ -25,6 +25,8 @@ class StepContext:
     """`StepResult.optimizer_state` of the parent; empty at version 0 and after an operator's rollback."""
     round_index: int = 0
     """The open round. Unlike the version, it also advances while rounds pause."""
+    is_state_extensible: bool = True
+    """False while replicas of release 0.7.0 may have to read `StepResult.optimizer_state`."""
 
 
 @dataclass(frozen=True)
@@ -57,7 +59,7 @@ class StepResult:
     delta: IntArray
     """The change of the active block, in lattice units."""
     optimizer_state: bytes = b""
-    """Stored with every version, so at most about 1 KB."""
+    """Stored with every version, so at most a few KB."""
     pause_reason: str = ""
     """If not empty, the step is unsafe for this reason and is not committed."""
     diagnostics: Mapping[str, float] = field(default_factory=dict)

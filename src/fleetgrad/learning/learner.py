@@ -11,13 +11,22 @@ from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.block_advice import advise_smaller_blocks
 from fleetgrad.learning.defence.aggregate import (
+    MAX_SAMPLE_COUNT,
     Aggregate,
-    WeightingBasis,
     aggregate_rows,
     compute_unit_scales,
 )
 from fleetgrad.learning.defence.concentration import RULE_NAME
 from fleetgrad.learning.defence.coverage import compute_separability
+from fleetgrad.learning.defence.majority import (
+    PROBE_DECAY,
+    REJECTION_DECAY,
+    MajorityState,
+    encode_majority_state,
+    predict_medians,
+    update_correction,
+    update_rollback_support,
+)
 from fleetgrad.learning.defence.monitor import REPEATED_ROLLBACK_VERSIONS
 from fleetgrad.learning.interface import GradientBatch, RowSpace, StepContext, StepResult
 from fleetgrad.learning.optimizer.corrective import Proposal, take_corrective_steps
@@ -32,7 +41,12 @@ MAX_BLOCK_SIZE = 8192
 _MAX_ZERO_SCORE = 1e-6
 """An agent that saw no reward sends a zero gradient, which the encoding's dither makes only nearly zero."""
 _FULL_STEP_ROW_COUNT = 100
-"""A smaller round takes a shorter step, so that the step has no more sampling noise."""
+"""A smaller round takes a shorter step, so that the step has no more sampling noise.
+
+Rows count with their tail weights. The majority's direction has `TailWeights.step_fraction` instead.
+"""
+_MAX_MAJORITY_STEP_FRACTION = 0.5
+"""Of `step_size`. Longer steps along the majority's direction oscillate."""
 _MAX_VOTER_COUNT = 256
 _MIN_CURVATURE = 0.01
 """The steps that precede any feedback add up to at most a Newton step at this curvature."""
@@ -80,17 +94,25 @@ class NaturalGradientLearner:
         rows, member_rows = batch.whitened_rows, reference.simulator_rows
         if rows is None:
             rows = reference.metric.whiten_rows(batch.gradients)
-        scores = compute_row_norms(batch.gradients) / np.float32(reference.norm_bound)
+        norms, majority = compute_row_norms(batch.gradients), reference.majority
+        scores = norms / np.float32(reference.norm_bound)
         if self._is_defended:
-            # `norm_bound` is that of a simulator member, and an agent with more episodes has longer rows.
-            ratios = scores / max(self._simulator.signal_ratio, 1)
+            ratios = norms / np.float32(reference.norm_filter.compute_bound(norms))
             result = replace(result, accepted=ratios <= 1, rule=RULE_NAME, scores=ratios)
             result = replace(result, rows=rows, simulator_rows=member_rows)
-            if reference.check.requires_rollback(context.parent_version):
-                return _create_rollback(reference, result)
             scales = compute_unit_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
-            new_rows = self._simulator.mode.get_new_rows(member_rows)
-            weighting_basis = WeightingBasis(reference.displacements, new_rows, batch.adversary_bound)
+            projections = rows @ reference.dissent_axes.T * scales[:, None]
+            majority = majority._replace(
+                correction=self._update_correction(reference, batch, projections),
+                rollback_support=_update_rollback_support(reference, rows, scales),
+                rejection=max(
+                    REJECTION_DECAY * majority.rejection,
+                    float(reference.check.requires_rollback(context.parent_version)),
+                ),
+            )
+            if _is_rollback_confirmed(reference, majority):
+                return _create_rollback(reference, result)
+            weighting_basis = reference.create_weighting_basis(batch.adversary_bound)
         else:  # one scale for all rows, so that their mean is the plain one
             scale = 1 / np.mean(1 / compute_unit_scales(rows))
             scales, weighting_basis = scale * (scores > _MAX_ZERO_SCORE), None
@@ -98,7 +120,7 @@ class NaturalGradientLearner:
         # The draws depend on every row, so adversaries cannot fit their rows to a large round's sample.
         rng = np.random.default_rng([self._seed, zlib.crc32(scores.tobytes())])
         aggregate = aggregate_rows(rows, scales, weighting_basis, rng)
-        delta, distance, divergence = self._compute_delta(reference, batch, aggregate, rng)
+        delta, distance, divergence = self._compute_delta(reference, batch, aggregate, majority, rng)
         sample = rng.permutation(np.flatnonzero(aggregate.weights))[:_MAX_VOTER_COUNT]
         voter_rows = rows[sample] * scales[sample, None]
         diagnostics = {
@@ -107,28 +129,58 @@ class NaturalGradientLearner:
             "simulator_fall": reference.check.loss_ratio,
             "loss_bound": reference.check.loss_bound,
             "separability": compute_separability(voter_rows, member_rows),
+            "simulator_correction": max(majority.correction, majority.rejection),
             "step_size": distance,
             "divergence": divergence,
         }
         members = self._choose_members(reference, voter_rows, aggregate.weights[sample])
-        optimizer_state = encode_optimizer_state(self._advance_state(reference, rows, scales, members))
+        state = self._advance_state(reference, aggregate, majority, members)
+        if members and context.is_state_extensible:
+            is_kept = (scores > _MAX_ZERO_SCORE) & (rng.random(len(rows)) < aggregate.tail_weights.supported)
+            sample = rng.permutation(np.flatnonzero(is_kept))[:MAX_SAMPLE_COUNT]
+            unit_rows = rows[sample] * compute_unit_scales(rows[sample])[:, None]
+            base_rows = reference.get_rows_at_version(_find_median_version(batch.base_versions))
+            unit_rows -= (base_rows - member_rows[: len(base_rows)]).mean(axis=0)  # the effect of the lag
+            calibration, calibration_diagnostics = reference.calibrator.update(unit_rows)
+            state = state._replace(calibration=calibration)
+            diagnostics |= calibration_diagnostics
+        optimizer_state = encode_optimizer_state(
+            state if context.is_state_extensible else state.remove_extensions()
+        )
         return replace(result, delta=delta, optimizer_state=optimizer_state, diagnostics=diagnostics)
 
     def _compute_delta(
-        self, reference: Reference, batch: GradientBatch, aggregate: Aggregate, rng: np.random.Generator
+        self,
+        reference: Reference,
+        batch: GradientBatch,
+        aggregate: Aggregate,
+        majority: MajorityState,
+        rng: np.random.Generator,
     ) -> tuple[IntArray, float, float]:
         """Return the step in lattice units, its step size, and its divergence."""
         base_version = _find_median_version(batch.base_versions)
         base_parameters = reference.get_parameters(base_version)
-        step_sizes = self._compute_step_sizes(reference, len(batch.base_versions), base_version)
-        proposal = reference.step_rule.propose_step(aggregate, *step_sizes)
+        kept_share = float(
+            np.interp(majority.correction, (0, 1), (aggregate.tail_weights.supported.mean(), 1))
+        )
+        fleet_step_size, step_size = self._compute_step_sizes(
+            reference, kept_share * len(batch.base_versions), base_version
+        )
+        aggregate = aggregate._replace(
+            majority_direction=aggregate.majority_direction + reference.guard_direction
+        )
+        majority_gain = min(_MAX_MAJORITY_STEP_FRACTION * self._config.step_size / step_size, 1)
+        majority_gain *= aggregate.tail_weights.step_fraction
+        proposal = reference.step_rule.propose_step(
+            aggregate, fleet_step_size, step_size, majority.correction, majority_gain
+        )
         distance = self._choose_distance(reference, proposal, base_version)
         values = reference.metric.unwhiten_step(distance * proposal.direction)
         delta, divergence = limit_step(self._config, reference, base_parameters, values, rng)
         return delta, distance, divergence
 
     def _compute_step_sizes(
-        self, reference: Reference, row_count: int, base_version: int
+        self, reference: Reference, row_count: float, base_version: int
     ) -> tuple[float, float]:
         """Return the step size of the fleet's part, and the full step size."""
         config = self._config
@@ -139,14 +191,39 @@ class NaturalGradientLearner:
         lag = reference.context.parent_version - base_version
         return fleet_step_size / (1 + _MIN_CURVATURE * fleet_step_size * lag), step_size
 
+    def _update_correction(
+        self, reference: Reference, batch: GradientBatch, projections: FloatArray
+    ) -> float:
+        if not (self._simulator.mode.moves_policy and self._config.fleet_weight):
+            return 0.0
+        axes = reference.dissent_axes.T
+        member_projections = reference.simulator_rows @ axes
+        base_projections = reference.get_rows_at_version(_find_median_version(batch.base_versions)) @ axes
+        lag_offsets = (base_projections - member_projections[: len(base_projections)]).mean(axis=0)
+        medians = predict_medians(
+            member_projections, lag_offsets, reference.step_rule.own_projection, self._simulator.signal_ratio
+        )
+        return update_correction(
+            reference.majority.correction, projections, medians, member_projections.std(axis=0)
+        )
+
     def _advance_state(
-        self, reference: Reference, rows: FloatArray, scales: FloatArray, members: tuple[int, ...]
+        self, reference: Reference, aggregate: Aggregate, majority: MajorityState, members: tuple[int, ...]
     ) -> OptimizerState:
-        state, version, mode = reference.check.state, reference.context.parent_version, self._simulator.mode
-        # A loss that has begun is never excused.
-        if state.trusted_version == version and mode.is_loss_excused(rows, scales, reference.simulator_rows):
-            state = state._replace(trusted_version=version + 1, safe_version=version + 1)
-        return state._replace(step_index=state.step_index + 1, retained_members=members)
+        state, version = reference.check.state, reference.context.parent_version
+        if reference.check.requires_rollback(version):  # the fleet has rejected it
+            state = state._replace(trusted_version=version, safe_version=version)
+            majority = majority._replace(rollback_support=0.0)
+        if self._simulator.mode.moves_policy:
+            probe = reference.metric.unwhiten_step(
+                PROBE_DECAY * reference.probe + aggregate.majority_direction
+            )
+            majority = majority._replace(block_index=reference.context.block_index, probe=probe)
+        return state._replace(
+            step_index=state.step_index + 1,
+            retained_members=members,
+            majority=encode_majority_state(majority),
+        )
 
     def _choose_members(
         self, reference: Reference, voter_rows: FloatArray, weights: FloatArray
@@ -196,6 +273,21 @@ class NaturalGradientLearner:
 def _find_median_version(base_versions: IntArray) -> int:
     """A minority cannot move the median of the declared versions out of the honest range."""
     return int(np.quantile(base_versions, 0.5, method="lower"))
+
+
+def _update_rollback_support(reference: Reference, rows: FloatArray, scales: FloatArray) -> float:
+    if reference.unsafe_displacement is None:
+        return 0.0
+    return update_rollback_support(
+        reference.majority.rollback_support, rows @ reference.unsafe_displacement * scales
+    )
+
+
+def _is_rollback_confirmed(reference: Reference, majority: MajorityState) -> bool:
+    """The simulator proposes a rollback, and the fleet decides, unless episodes have begun to fail."""
+    check = reference.check
+    is_proposed = check.requires_rollback(reference.context.parent_version)
+    return is_proposed and (majority.confirms_rollback or check.has_new_failures)
 
 
 def _create_rollback(reference: Reference, result: StepResult) -> StepResult:

@@ -15,7 +15,10 @@ from fleetgrad.policy.network import backpropagate, split_layers
 from fleetgrad.policy.spec import PolicySpec
 
 _MIN_HIDDEN_SIZE = 128
-"""A narrower network is less linear in its parameters, and cheap to run again (journal/round-latency.md)."""
+"""A narrower network is less linear in its parameters, and cheap to run again.
+
+See journal/decisions/round-latency.md.
+"""
 _MAX_JACOBIAN_SIZE = 2**22
 """The float32 values that one linearization may keep."""
 

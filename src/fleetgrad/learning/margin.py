@@ -2,24 +2,17 @@
 
 import logging
 
+from msgspec.structs import replace
+
 from fleetgrad.config.environment import EnvironmentConfig
+from fleetgrad.config.safety import UnsafeJobError, UnsafeSetting, check_job_safety
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.envs.factory import create_task
 from fleetgrad.envs.gymnasium_task import GymnasiumTask
 from fleetgrad.envs.ranges import is_fleet_covered
 from fleetgrad.envs.task import Task
-from fleetgrad.errors import InputError
 
 logger = logging.getLogger(__name__)
-
-
-def _find_uncovered_option(config: EnvironmentConfig) -> str:
-    """Return the name of an option whose declared values in the fleet are outside its `simulator.ranges`."""
-    for name, (low, high) in config.simulator.ranges.items():
-        values = config.member_options.get(name, [config.options.get(name)])
-        if any(isinstance(value, int | float) and not low <= value <= high for value in values):
-            return name
-    return ""
 
 
 def _inherits_untrusted_simulator(config: EnvironmentConfig, current: EnvironmentConfig) -> bool:
@@ -32,20 +25,10 @@ def check_job_margin(job: JobConfig, task: Task | None = None, current: JobConfi
 
     In an update of `current`, `job` is as the scenario states it, and `task` has the inherited settings.
     """
+    check_job_safety(replace(job, coordinator=current.coordinator) if current else job)
     if not job.learning.requires_margin:
         return
-    if job.learning.corrective_steps == 0:
-        cause, remedy = "learning.corrective_steps=0 omits the trusted steps", "set it to at least 1"
-    elif job.environment.simulator_options or job.environment.simulator.is_distorted_fleet:
-        keys = "simulator_options" if job.environment.simulator_options else "simulator.mismatch or diversity"
-        cause = f"with environment.{keys}, the learner's simulator does not cover the fleet"
-        remedy = "replace that with ranges that do, as environment.simulator.ranges={NAME=[LOW, HIGH]}"
-    elif job.learning.fleet_weight > 1:
-        cause, remedy = f"learning.fleet_weight={job.learning.fleet_weight} exceeds 1", "set it to at most 1"
-    elif name := _find_uncovered_option(job.environment):
-        cause = f"environment.simulator.ranges.{name} does not cover the fleet"
-        remedy = f"widen it to include the values of {name} in environment.member_options or options"
-    elif (
+    if (
         current
         and isinstance(task, GymnasiumTask)
         and _inherits_untrusted_simulator(job.environment, current.environment)
@@ -55,18 +38,10 @@ def check_job_margin(job: JobConfig, task: Task | None = None, current: JobConfi
             "gain; set it to true if the environment behaves like the devices, or declare ranges, "
             "or set learning.requires_margin=false"
         )
-        return
     elif not is_fleet_covered(task or create_task(job.environment)):
         cause = f"the simulator of name={job.environment.name!r} has no ranges and is not declared exact"
         remedy = (
             "declare ranges, as environment.simulator.ranges={NAME=[LOW, HIGH]} or a Task's attribute "
             "simulator_ranges, or set environment.simulator.is_exact=true if it behaves like the devices"
         )
-    else:
-        if job.learning.algorithm == "unfiltered":
-            logger.warning("learning.algorithm=unfiltered turns the defence off, so the job has no margin")
-        return
-    raise InputError(
-        f"{cause}, so 20% adversaries can remove most of the gain; {remedy}. "
-        "To train without the margin, set learning.requires_margin=false"
-    )
+        raise UnsafeJobError(UnsafeSetting(cause, remedy))

@@ -10,7 +10,6 @@ from fleetgrad.envs.ranges import is_fleet_covered
 from fleetgrad.envs.task import Task
 from fleetgrad.learning.defence.aggregate import Aggregate
 from fleetgrad.learning.defence.concentration import compute_norm_bound
-from fleetgrad.learning.defence.monitor import is_simulator_contradicted
 from fleetgrad.learning.optimizer.corrective import Proposal
 from fleetgrad.learning.optimizer.member_selection import get_new_rows, select_members
 from fleetgrad.learning.optimizer.metric import Metric
@@ -38,13 +37,22 @@ class CheckPlan(NamedTuple):
 class FleetStep:
     """Follows the fleet's direction alone."""
 
+    direction = own_projection = 0.0
+    """The simulator's part of the step."""
     max_coefficient_lag = 0.1
     """No step is taken at this root mean square change of the coefficients since the agents' version.
 
     The features have then rotated, and the metric amplifies the part of a gradient that no longer fits them.
     """
 
-    def propose_step(self, aggregate: Aggregate, fleet_step_size: float, step_size: float) -> Proposal:
+    def propose_step(
+        self,
+        aggregate: Aggregate,
+        fleet_step_size: float,
+        step_size: float,
+        correction: float = 0.0,
+        majority_gain: float = 0.0,
+    ) -> Proposal:
         direction = aggregate.direction
         return Proposal(direction, fleet_step_size, float(aggregate.mean @ direction), direction)
 
@@ -54,6 +62,7 @@ class UntrustedMode:
 
     member_budget = MemberBudget(3072, 2, 32)
     decay_ratio = 1
+    moves_policy = False
 
     def compute_norm_bound(self, second_moment: float, member_norms: FloatArray, probability: float) -> float:
         return compute_norm_bound(second_moment, member_norms[:0], probability)
@@ -64,9 +73,6 @@ class UntrustedMode:
         return CheckPlan(
             [*plan.policies, trusted.add_deltas(trusted.compute_deltas_from(parent))], plan.seeds
         )
-
-    def is_loss_excused(self, rows: FloatArray, scales: FloatArray, member_rows: FloatArray) -> bool:
-        return is_simulator_contradicted(rows, scales, member_rows)
 
     def create_step_rule(self, member_rows: FloatArray, metric: Metric) -> FleetStep:
         return FleetStep()
@@ -79,9 +85,10 @@ class UntrustedMode:
 
 
 class TrustedMode:
-    """The simulator covers the fleet, so its gradients move the policy."""
+    """The simulator is declared to cover the fleet, so it moves the policy unless a majority dissents."""
 
     member_budget = MemberBudget(24_576, 8, 256)
+    moves_policy = True
     decay_ratio = 2
     """A trusted step has half the gain of the fleet's own, so late steps then have the same length."""
 
@@ -91,9 +98,6 @@ class TrustedMode:
     def plan_check(self, plan: CheckPlan, rng: np.random.Generator) -> CheckPlan:
         """Only new episodes give a valid confidence bound."""
         return CheckPlan(plan.policies, rng.integers(2**63, size=_CHECK_BATCH_COUNT).tolist())
-
-    def is_loss_excused(self, rows: FloatArray, scales: FloatArray, member_rows: FloatArray) -> bool:
-        return False
 
     def create_step_rule(self, member_rows: FloatArray, metric: Metric) -> TrustedStep:
         return TrustedStep(member_rows, metric)

@@ -77,9 +77,12 @@ class PrefetchingSimulator(Simulator):
             else super().linearize_batch(parameters, block_index, batch)
         )
 
-    def get_episodes(self, coefficients: Coefficients, seed: int) -> SampledEpisodes:
-        result = self._results.get((coefficients, seed))  # an anchor's result serves several steps
-        return self._wait_for_result(result[0]) if result else super().get_episodes(coefficients, seed)
+    def get_episodes(
+        self, coefficients: Coefficients, seed: int, calibration: bytes = b""
+    ) -> SampledEpisodes:
+        call = (coefficients, seed, calibration)
+        result = self._results.get(call)  # an anchor's result serves several steps
+        return self._wait_for_result(result[0]) if result else super().get_episodes(*call)
 
     def _wait_for_result(self, wait: Callable[[], Any]) -> Any:
         try:

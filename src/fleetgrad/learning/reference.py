@@ -1,13 +1,18 @@
 """Everything that a step needs to know about its reference policy, the parent, before gradients arrive."""
 
+from functools import partial
 from itertools import product, starmap
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, compute_row_norms
 from fleetgrad.config.learning import LearningConfig
-from fleetgrad.learning.defence.aggregate import compute_unit_scales
+from fleetgrad.learning.calibration.update import Calibrator
+from fleetgrad.learning.defence.aggregate import WeightingBasis, compute_unit_scales
+from fleetgrad.learning.defence.concentration import NormFilter
 from fleetgrad.learning.defence.displacements import compute_displacements, list_anchors
+from fleetgrad.learning.defence.guard import compute_harm_weights, compute_repair_gradient
+from fleetgrad.learning.defence.majority import decode_majority_state
 from fleetgrad.learning.defence.monitor import RECOVERY_VERSIONS, check_version
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.modes import CheckPlan
@@ -15,7 +20,7 @@ from fleetgrad.learning.optimizer.metric import create_metric
 from fleetgrad.learning.optimizer.state import decode_optimizer_state
 from fleetgrad.learning.simulator import GradientCall, MemberBatch, Simulator
 from fleetgrad.learning.states import States
-from fleetgrad.policy.quantizer import get_relative_noise
+from fleetgrad.policy.quantizer import decode_gradients, encode_gradient, get_relative_noise
 
 _COMPARED_STATE_COUNT = 512
 """Policies are compared on this many of the states."""
@@ -42,40 +47,79 @@ class Reference:
         # These episodes serve several versions, so that the anchors' results are cached.
         episode_seed = int(np.random.default_rng([seed, version // RECOVERY_VERSIONS, 1]).integers(2**63))
 
-        self._batches = simulator.draw_batches(state.retained_members, rng)
+        self._calibration = calibration = state.calibration
+        self._batches = simulator.draw_batches(state.retained_members, calibration, rng)
         self._corrective_batches = self._batches[:_CORRECTIVE_BATCH_COUNT]
         self.member_indexes = np.concatenate([batch.member_indexes for batch in self._batches])
         check_plan = mode.plan_check(CheckPlan([parent, first, trusted], [episode_seed]), *rng.spawn(1))
-        check_calls = list(product(check_plan.policies, check_plan.seeds))
+        check_calls = list(product(check_plan.policies, check_plan.seeds, [calibration]))
         gradient_calls = self._list_gradient_calls(self.parameters, self._batches)
         linearization_calls = gradient_calls[:_CORRECTIVE_BATCH_COUNT] if simulator.is_linearizable else []
         if not linearization_calls:  # if most agents used the previous version, its gradients are needed too
             previous_parameters = self.get_parameters(max(version - 1, state.first_consecutive_version))
             gradient_calls += self._list_gradient_calls(previous_parameters, self._corrective_batches)
-        episode_calls = [*product([parent, *anchors], [episode_seed]), *check_calls]
+        episode_calls = [*product([parent, *anchors], [episode_seed], [calibration]), *check_calls]
         simulator.prefetch_results(
             gradient_calls[len(linearization_calls) :], episode_calls, linearization_calls
         )
 
-        observations = simulator.sample_observations(self.parameters, rng)
+        observations = simulator.sample_observations(self.parameters, calibration, rng)
         states = States(self.basis, context.block_index, self.parameters, observations, rng)
         self.states = states.select_first(_COMPARED_STATE_COUNT)
         self.metric = create_metric(
             states.compute_fisher(), config.damping, get_relative_noise(self.basis.spec)
         )
-        displacements = compute_displacements(simulator, parent, anchors, self.states, episode_seed, rng)
+        displacements = compute_displacements(
+            simulator, parent, anchors, self.states, episode_seed, calibration, rng
+        )
         self._replay = simulator.create_replay(linearization_calls)
         gradients = self._estimate_all_gradients()
         norms = compute_row_norms(gradients)
         # A score is largest at outputs of zero, which covers states in which the policy is less certain.
         second_moment = max(float(np.mean(norms**2)), self.states.compute_max_score_moment(rng))
         self.norm_bound = mode.compute_norm_bound(second_moment, norms, config.false_rejection_probability)
+        max_honest_norm = (config.episodes_per_gradient * simulator.task.horizon * second_moment) ** 0.5
+        self.norm_filter = NormFilter(
+            self.norm_bound, float(np.median(norms)), simulator.signal_ratio, max_honest_norm
+        )
 
         self.displacements = self.metric.whiten_gradients(displacements)
         self.simulator_rows = self._convert_to_rows(gradients)
         self.step_rule = mode.create_step_rule(self.simulator_rows, self.metric)
+        self.majority = decode_majority_state(state.majority)
+        self.probe: FloatArray = np.zeros(self.basis.spec.block_size, np.float32)
+        if self.majority.block_index == context.block_index and len(self.majority.probe):
+            self.probe = self.majority.probe @ self.metric.factor
+        axes = np.array(np.broadcast_arrays(self.probe, -self.step_rule.direction), np.float32)
+        self.dissent_axes: FloatArray = axes * compute_unit_scales(axes)[:, None]
+        """The majority's recent direction, and the opposite of the simulator's."""
+        self.guard_direction = np.zeros_like(self.probe)
+        if self.majority.correction:
+            episodes, first_episodes = (
+                simulator.get_episodes(policy, episode_seed, calibration) for policy in (parent, first)
+            )
+            harm_weights = compute_harm_weights(episodes.returns, first_episodes.returns)
+            if harmed_share := float(harm_weights.mean()):
+                gradient = compute_repair_gradient(
+                    self.states, episodes, harm_weights, simulator.get_parameters(first), rng
+                )
+                self.guard_direction = harmed_share * self._convert_to_rows(gradient[None])[0]
+        # Equal members and devices must have equal rows, so the members get the encoding's noise too.
+        payloads = map(partial(encode_gradient, self.basis.spec, rng=rng.spawn(1)[0]), gradients)
+        encoded_rows = self._convert_to_rows(decode_gradients(self.basis.spec, list(payloads)))
+        encoded_rows[~gradients.any(axis=1)] = 0
+        self.calibrator = Calibrator(
+            simulator.task, calibration, self.member_indexes, encoded_rows, len(state.retained_members)
+        )
         self._rows_by_version: dict[int, FloatArray] = {}
         self.check = check_version(state, version, self._measure_returns(check_plan))
+        self.unsafe_displacement: FloatArray | None = None
+        """If the parent is not safe: the direction that continues the change since the trusted version."""
+        if self.check.state.safe_version < version:
+            trusted_outputs = self.states.compute_outputs(simulator.get_parameters(trusted))
+            self.unsafe_displacement = self.metric.whiten_gradients(
+                self.states.compute_displacements(trusted_outputs)
+            )
         self.rollback_target = state.safe_version
         """If the parent fails the check: the last safe version, or the trusted one if that now fails too."""
         if self.check.requires_rollback(version):
@@ -85,8 +129,14 @@ class Reference:
                 self.rollback_target = state.trusted_version
 
     def _measure_returns(self, plan: CheckPlan) -> FloatArray:
-        returns = [self._simulator.get_episodes(*call).returns for call in product(plan.policies, plan.seeds)]
+        calls = product(plan.policies, plan.seeds, [self._calibration])
+        returns = [self._simulator.get_episodes(*call).returns for call in calls]
         return np.reshape(returns, (len(plan.policies), -1))
+
+    def create_weighting_basis(self, adversary_bound: int) -> WeightingBasis:
+        mode, rows = self._simulator.mode, self.simulator_rows
+        trusted_rows = rows if mode.moves_policy else None
+        return WeightingBasis(self.displacements, mode.get_new_rows(rows), adversary_bound, trusted_rows)
 
     def get_parameters(self, version: int) -> FloatArray:
         return self._simulator.get_parameters(self.context.history.get_coefficients(version))

@@ -12,6 +12,7 @@ from fleetgrad.envs.task import Task
 from fleetgrad.estimation.episode_source import get_training_task
 from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.estimation.trajectories import collect_trajectories, run_episodes
+from fleetgrad.learning.calibration.members import create_calibrated_task, draw_member_indexes
 from fleetgrad.learning.linearization import EpisodeReplay, Linearization, is_linearizable, linearize_episodes
 from fleetgrad.learning.modes import choose_mode
 from fleetgrad.policy.basis import BlockBasis
@@ -34,6 +35,7 @@ class MemberBatch(NamedTuple):
     member_indexes: IntArray
     seed: int
     """Fixes the episodes and the exploration noise."""
+    calibration: bytes = b""
 
 
 class SampledEpisodes(NamedTuple):
@@ -46,13 +48,13 @@ class SampledEpisodes(NamedTuple):
 
 GradientCall = tuple[FloatArray, int, MemberBatch]
 """The arguments of `Simulator.estimate_gradients` and `Simulator.linearize_batch`."""
-EpisodeCall = tuple[Coefficients, int]
+EpisodeCall = tuple[Coefficients, int, bytes]
 """The arguments of `Simulator.get_episodes`."""
 
 
 class Simulator:
     def __init__(self, config: LearningConfig, basis: BlockBasis, task: Task) -> None:
-        self._config, self.basis, self._task = config, basis, get_training_task(task)
+        self._config, self.basis, self.task = config, basis, get_training_task(task)
         self.mode = choose_mode(config, task)
         step_count, min_count, max_count = self.mode.member_budget
         self.member_count = min(
@@ -65,7 +67,7 @@ class Simulator:
         episode_count = min(max(_STEP_COUNT // task.horizon, _MIN_EPISODE_COUNT), _MAX_EPISODE_COUNT)
         # A cached method would form a reference cycle, and keep the memory of every earlier job.
         self._get_episodes = lru_cache(_CACHED_VERSION_COUNT)(
-            partial(_sample_episodes, basis.spec, self._task, self.get_parameters, episode_count)
+            partial(_sample_episodes, basis.spec, self.task, self.get_parameters, episode_count)
         )
 
     def prefetch_results(
@@ -76,21 +78,26 @@ class Simulator:
     ) -> None:
         """Announce calls that may follow. A subclass can compute them in parallel."""
 
-    def get_episodes(self, coefficients: Coefficients, seed: int) -> SampledEpisodes:
-        return self._get_episodes(coefficients, seed)
+    def get_episodes(
+        self, coefficients: Coefficients, seed: int, calibration: bytes = b""
+    ) -> SampledEpisodes:
+        return self._get_episodes(coefficients, seed, calibration)
 
     def clear_episodes(self) -> None:
         self._get_episodes.cache_clear()
 
-    def sample_observations(self, parameters: FloatArray, rng: np.random.Generator) -> FloatArray:
+    def sample_observations(
+        self, parameters: FloatArray, calibration: bytes, rng: np.random.Generator
+    ) -> FloatArray:
         """Return finite observations that the policy visits, in a random order."""
         batches: list[FloatArray] = []
-        state_count, episode_length = 0, float(self._task.horizon)
+        task = create_calibrated_task(self.task, calibration)
+        state_count, episode_length = 0, float(self.task.horizon)
         while state_count < _STATE_COUNT // 2:
             member_count = max(int((_STATE_COUNT - state_count) / episode_length), _MIN_STATE_EPISODE_COUNT)
             members = rng.integers(2**31, size=member_count)
             episodes = collect_trajectories(
-                self.basis.spec, parameters, self._task, members, rng, episode_count=1, population="simulator"
+                self.basis.spec, parameters, task, members, rng, episode_count=1, population="simulator"
             )
             batches.append(episodes.observations[episodes.active])
             state_count += len(batches[-1])
@@ -104,19 +111,21 @@ class Simulator:
         perturbed += rng.standard_normal(perturbed.shape, np.float32)
         return np.asarray(observations)
 
-    def draw_batches(self, retained_members: tuple[int, ...], rng: np.random.Generator) -> list[MemberBatch]:
+    def draw_batches(
+        self, retained_members: tuple[int, ...], calibration: bytes, rng: np.random.Generator
+    ) -> list[MemberBatch]:
         """Return independent batches of `member_count` members: `retained_members`, then new ones."""
-        members = rng.integers(2**31, size=self.member_count)
+        members = draw_member_indexes(self.member_count, calibration, rng)
         members[: len(retained_members)] = retained_members[: len(members)]
         batches = np.array_split(members, -(-len(members) // _MEMBERS_PER_BATCH))
-        return [MemberBatch(batch, int(rng.integers(2**63))) for batch in batches]
+        return [MemberBatch(batch, int(rng.integers(2**63)), calibration) for batch in batches]
 
     def estimate_gradients(self, parameters: FloatArray, block_index: int, batch: MemberBatch) -> FloatArray:
         """Return one row per member, zero if it is not finite."""
         blocks = estimate_block_gradients(
             self.basis,
             parameters,
-            self._task,
+            create_calibrated_task(self.task, batch.calibration),
             batch.member_indexes,
             [[block_index]] * len(batch.member_indexes),
             np.random.default_rng(batch.seed),
@@ -132,14 +141,16 @@ class Simulator:
         self, parameters: FloatArray, block_index: int, batch: MemberBatch
     ) -> Linearization | None:
         members, rng = batch.member_indexes.repeat(_EPISODES_PER_MEMBER), np.random.default_rng(batch.seed)
-        return linearize_episodes(self.basis, parameters, block_index, self._task, members, rng)
+        task = create_calibrated_task(self.task, batch.calibration)
+        return linearize_episodes(self.basis, parameters, block_index, task, members, rng)
 
     def create_replay(self, calls: Sequence[GradientCall]) -> EpisodeReplay | None:
         """Return None unless there are `calls`, and each has a linearization."""
         parts = [part for call in calls if (part := self.linearize_batch(*call))]
         if not 0 < len(parts) == len(calls):
             return None
-        return EpisodeReplay(self._task, parts, _EPISODES_PER_MEMBER, self.basis.spec.action_std)
+        task = create_calibrated_task(self.task, calls[0][2].calibration)
+        return EpisodeReplay(task, parts, _EPISODES_PER_MEMBER, self.basis.spec.action_std)
 
 
 def _sample_episodes(
@@ -149,13 +160,17 @@ def _sample_episodes(
     episode_count: int,
     coefficients: Coefficients,
     seed: int,
+    calibration: bytes,
 ) -> SampledEpisodes:
     """Run a policy on the members, episodes and exploration noise that `seed` fixes.
 
     Without exploration, the return of a discrete policy can jump although its divergence is small.
     """
     rng = np.random.default_rng(seed)
-    batch = task.start_episodes("simulator", *rng.integers(2**31, size=(2, episode_count)))
+    member_indexes, episode_seeds = rng.integers(2**31, size=(2, episode_count))
+    batch = create_calibrated_task(task, calibration).start_episodes(
+        "simulator", member_indexes, episode_seeds
+    )
     episodes = run_episodes(spec, get_parameters(coefficients), batch, task.horizon, rng)
     returns = episodes.rewards.sum(axis=1, dtype=np.float64)
     return SampledEpisodes(

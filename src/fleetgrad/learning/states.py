@@ -25,7 +25,7 @@ class States:
         observations: FloatArray,
         rng: np.random.Generator,
     ) -> None:
-        self._basis, self.block_index, self.parameters = basis, block_index, parameters
+        self.basis, self.block_index, self.parameters = basis, block_index, parameters
         self._head = create_head(basis.spec)
         layers = split_layers(basis.spec, parameters)
         chunks = map_in_threads(
@@ -65,7 +65,7 @@ class States:
 
     def compute_outputs(self, parameters: FloatArray) -> FloatArray:
         """Return another policy's outputs on these states."""
-        return compute_outputs(self._basis.spec, parameters, self._activations[0])
+        return compute_outputs(self.basis.spec, parameters, self._activations[0])
 
     def compute_divergence(self, base_outputs: FloatArray, outputs: FloatArray) -> float:
         return abs(float(self._head.compute_divergences(base_outputs, outputs).mean()))  # may round below 0
@@ -76,16 +76,16 @@ class States:
         return gradients
 
     def _split_range(self, size: int) -> list[slice]:
-        if self._basis.spec.parameter_count < _MIN_THREADED_PARAMETER_COUNT:
+        if self.basis.spec.parameter_count < _MIN_THREADED_PARAMETER_COUNT:
             return [slice(size)]
         return [slice(start, start + _CHUNK_SIZE) for start in range(0, size, _CHUNK_SIZE)]
 
     def _project_output_gradients(self, gradients: FloatArray) -> FloatArray:
-        layers = split_layers(self._basis.spec, self.parameters)
+        layers = split_layers(self.basis.spec, self.parameters)
 
         def project_chunk(rows: slice) -> FloatArray:
             inputs = [values[rows] for values in self._activations]
             deltas = backpropagate(layers, inputs, gradients[rows])
-            return self._basis.project_samples(inputs, deltas, self.block_index)
+            return self.basis.project_samples(inputs, deltas, self.block_index)
 
         return np.concatenate(map_in_threads(project_chunk, self._split_range(len(gradients))))

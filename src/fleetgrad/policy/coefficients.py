@@ -11,6 +11,7 @@ import numpy as np
 from fleetgrad.arrays import IntArray
 
 DIGEST_SIZE = 16
+ZERO_BLOCK_DIGEST = bytes(DIGEST_SIZE)
 
 
 class Block(NamedTuple):
@@ -48,13 +49,18 @@ class Coefficients:
         block = self._blocks[block_index] if block_index < len(self._blocks) else None
         return block.values if block else np.zeros(self.block_size, np.int32)
 
-    def get_block_digest(self, block_index: int) -> bytes | None:
-        block = self._blocks[block_index] if block_index < len(self._blocks) else None
-        return block.digest if block else None
+    def join_block_digests(self, block_count: int) -> bytes:
+        """Return `DIGEST_SIZE` bytes for each block. An all-zero block has `ZERO_BLOCK_DIGEST`."""
+        digests = [block.digest[-DIGEST_SIZE:] if block else ZERO_BLOCK_DIGEST for block in self._blocks]
+        return b"".join(digests) + ZERO_BLOCK_DIGEST * (block_count - len(digests))
+
+    def list_blocks(self) -> list[Block | None]:
+        """The list may end before the last block of the policy."""
+        return list(self._blocks)
 
     def add_deltas(self, deltas: Mapping[int, IntArray]) -> "Coefficients":
         """Return these coefficients with each block's delta added."""
-        blocks = list(self._blocks)
+        blocks = self.list_blocks()
         blocks += [None] * (max(deltas, default=-1) + 1 - len(blocks))
         for block_index, delta in deltas.items():
             blocks[block_index] = create_block(block_index, self.get_block(block_index) + delta)

@@ -7,6 +7,7 @@ The cipher is XChaCha20-Poly1305. A reply's nonce begins with its request's, whi
 """
 
 import hashlib
+import struct
 from dataclasses import dataclass
 
 from nacl import bindings
@@ -16,15 +17,13 @@ ENVELOPE_VERSION = 1
 KEY_SIZE = 32
 NONCE_SIZE = 12
 _VERSION_BYTE = bytes([ENVELOPE_VERSION])
+_AGENT_ID = struct.Struct("<Q")
 _TAG_SIZE = 16
 _REQUEST_HEADER_SIZE = 1 + 8 + NONCE_SIZE
 _REPLY_HEADER_SIZE = 1 + 2 * NONCE_SIZE
 _REQUEST_NONCE_SUFFIX = bytes(NONCE_SIZE)
 REQUEST_OVERHEAD = _REQUEST_HEADER_SIZE + _TAG_SIZE
 REPLY_OVERHEAD = _REPLY_HEADER_SIZE + _TAG_SIZE
-
-_encrypt = bindings.crypto_aead_xchacha20poly1305_ietf_encrypt
-_decrypt = bindings.crypto_aead_xchacha20poly1305_ietf_decrypt
 
 
 class EnvelopeError(ValueError):
@@ -45,7 +44,8 @@ def read_agent_id(datagram: bytes) -> int:
     """Return the unauthenticated sender of a request."""
     if len(datagram) < REQUEST_OVERHEAD or datagram[0] != ENVELOPE_VERSION or datagram[8] > 127:
         raise EnvelopeError(f"datagram of {len(datagram)} bytes has no valid request header")
-    return int.from_bytes(datagram[1:9], "little")
+    agent_id: int = _AGENT_ID.unpack_from(datagram, 1)[0]
+    return agent_id
 
 
 def read_own_nonce(request_datagram: bytes) -> bytes:
@@ -57,11 +57,19 @@ def read_request_nonce(reply_datagram: bytes) -> bytes:
     return reply_datagram[1 : 1 + NONCE_SIZE]
 
 
+def _seal(header: bytes, plaintext: bytes, nonce: bytes, key: bytes) -> bytes:
+    if len(nonce) != 2 * NONCE_SIZE:
+        raise ValueError(f"nonce has {len(nonce)} bytes, expected {2 * NONCE_SIZE}")
+    return header + bindings.crypto_aead_xchacha20poly1305_ietf_encrypt(plaintext, header, nonce, key)
+
+
 def _open(datagram: bytes, header_size: int, nonce: bytes, key: bytes) -> bytes:
-    if len(datagram) < header_size + _TAG_SIZE:
+    """`nonce` comes from the header, so it has its full size unless `datagram` is truncated."""
+    body = datagram[header_size:]
+    if len(body) < _TAG_SIZE:
         raise EnvelopeError(f"datagram of {len(datagram)} bytes is truncated")
     try:
-        return _decrypt(datagram[header_size:], datagram[:header_size], nonce, key)
+        return bindings.crypto_aead_xchacha20poly1305_ietf_decrypt(body, datagram[:header_size], nonce, key)
     except CryptoError as error:
         raise EnvelopeError("authentication failed") from error
 
@@ -72,6 +80,10 @@ class SessionKeys:
 
     request_key: bytes
     reply_key: bytes
+
+    def __post_init__(self) -> None:
+        if (sizes := (len(self.request_key), len(self.reply_key))) != (KEY_SIZE, KEY_SIZE):
+            raise EnvelopeError(f"the session keys have {sizes=}, expected {KEY_SIZE} bytes each")
 
     @classmethod
     def derive_for_agent(cls, private_key: bytes, server_public_key: bytes) -> "SessionKeys":
@@ -91,7 +103,7 @@ class SessionKeys:
 
     def seal_request(self, agent_id: int, request_nonce: bytes, plaintext: bytes) -> bytes:
         header = _VERSION_BYTE + agent_id.to_bytes(8, "little") + request_nonce
-        return header + _encrypt(plaintext, header, request_nonce + _REQUEST_NONCE_SUFFIX, self.request_key)
+        return _seal(header, plaintext, request_nonce + _REQUEST_NONCE_SUFFIX, self.request_key)
 
     def open_request(self, datagram: bytes) -> tuple[bytes, bytes]:
         """Return (request_nonce, plaintext)."""
@@ -100,7 +112,7 @@ class SessionKeys:
 
     def seal_reply(self, request_nonce: bytes, reply_nonce: bytes, plaintext: bytes) -> bytes:
         header = _VERSION_BYTE + request_nonce + reply_nonce
-        return header + _encrypt(plaintext, header, header[1:], self.reply_key)
+        return _seal(header, plaintext, header[1:], self.reply_key)
 
     def open_reply(self, datagram: bytes) -> bytes:
         return _open(datagram, _REPLY_HEADER_SIZE, datagram[1:_REPLY_HEADER_SIZE], self.reply_key)

@@ -28,10 +28,13 @@ SETTINGS_DIGEST_SIZE = 4
 NO_SETTINGS_DIGEST = bytes(SETTINGS_DIGEST_SIZE)
 MAX_SETTING_COUNT = 6
 """More would not fit a datagram beside a whole part."""
+MAX_STOP_TOKEN_SIZE = 16
 LATEST_VERSION = 0
 """As `Fetch.target_version`, asks for the head of the log."""
+CANARY = 0
+"""As `Reply.stable_version`, lets the device act on the newest version although another is promoted."""
 LEASE_SECONDS = 96 * 3600
-"""How long a device may act after it sent its last fetch that was answered with permission."""
+"""The duration of a lease, unless the reply that grants it states another."""
 
 
 class OutcomeCode(IntEnum):
@@ -66,6 +69,17 @@ class RefusalReason(IntEnum):
     MALFORMED = 6
     INCOMPATIBLE = 7
     REVOKED = 8
+
+
+class SectionType(IntEnum):
+    """A receiver skips a section of any other type."""
+
+    STOP_TOKEN = 1
+    LEASE = 2
+    STABLE_VERSION = 8
+    ADDRESS_SUMMARY = 3
+    ADDRESS_LIST = 4
+    ROOT = 5
 
 
 class DeviceFault(IntEnum):
@@ -109,7 +123,7 @@ class DeviceActivity(IntEnum):
 
 
 class DeviceReport(NamedTuple):
-    """What a fetch tells operators. No decision of the cluster depends on it."""
+    """What a fetch or a poll tells operators. No decision of the cluster depends on it."""
 
     activity: DeviceActivity | None
     """If None, the cluster keeps the device's previous report and fault."""
@@ -192,6 +206,18 @@ class Request:
     fault: DeviceFault = DeviceFault.NONE
     """Sent only in the status section."""
     report: DeviceReport | None = None
+    has_sections: bool = False
+    """Send a section list even if it is empty. Only a request with a list gets one in its replies."""
+    stop_token: bytes = b""
+    """Acknowledges the last stop that the device has applied."""
+    is_poll: bool = False
+    """Ask only for the permission, which a `PollReply` states. It needs a section list."""
+    held_version: int | None = None
+    """The stable version that the device has, or 0. None if its firmware cannot hold one."""
+    requests_addresses: bool = False
+    """Only in a poll."""
+    root_fingerprint: bytes = b""
+    """Of the root that the device trusts. Only in a fetch."""
 
 
 @dataclass(frozen=True, slots=True)
@@ -243,6 +269,28 @@ class Reply:
     settings: DeviceSettings | None = None
     may_act: bool = True
     """False if the device is revoked, or in the control group of a staged rollout."""
+    stop_token: bytes = b""
+    """Set if the gateway needs an acknowledgement of the stop that `may_act` or `is_rolled_back` states."""
+    lease_seconds: int = LEASE_SECONDS
+    address_summary: bytes = b""
+    """Set once the cluster has added or removed a replica. See `protocol.addresses`."""
+    stable_version: int | None = None
+    """The version on which the device must act, or `CANARY`. None if no version is promoted."""
+
+
+@dataclass(slots=True)
+class PollReply:
+    """The fields that it shares with `Reply` have the same meaning."""
+
+    cookie: bytes
+    is_address_validated: bool = True
+    is_rolled_back: bool = False
+    may_act: bool = True
+    stop_token: bytes = b""
+    lease_seconds: int = LEASE_SECONDS
+    stable_version: int | None = None
+    address_summary: bytes = b""
+    address_list: bytes = b""
 
 
 @dataclass(slots=True)
@@ -251,11 +299,23 @@ class Refusal:
     cookie: bytes
     value: int = 0
     """The agent's highest counter if replayed; otherwise the milliseconds to wait before a retry."""
+    stop_token: bytes = b""
+    """If set, the refusal is a stop, whatever its `reason`, and needs an acknowledgement."""
 
 
-def is_report_refused(request: Request, reply: Refusal) -> bool:
-    """Return True if `request` should be repeated without its report, as for a release before 0.6.0."""
-    return reply.reason == RefusalReason.MALFORMED and request.report is not None
+AnyReply = Reply | PollReply | Refusal
+
+
+def are_sections_refused(request: Request, reply: Refusal) -> bool:
+    """Return True if `request` should be repeated without a section list, as for release 0.7.0."""
+    return reply.reason == RefusalReason.MALFORMED and request.has_sections
+
+
+def states_stable_version(request: Request, reply: Reply | PollReply) -> bool:
+    """Return False if a `stable_version` of None in `reply` says nothing."""
+    if isinstance(reply, PollReply):
+        return reply.may_act and not reply.is_rolled_back
+    return request.has_sections and reply.part is not None
 
 
 def get_active_block(version: int, rotation_versions: int, block_count: int) -> int:

@@ -20,6 +20,7 @@ from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.reports.buildings import ControllerTrace, EventProfile, compare_records, compute_event_profile
 from fleetgrad.reports.fleet_load import Controller, FleetLoad, LoadProfile, simulate_fleet_load
 from fleetgrad.reports.matched_thermostat import compare_in_heat_wave, list_season_rows, match_thermostat
+from fleetgrad.reports.predictive_control import compute_predictive_actions
 from fleetgrad.reports.statistics import Comparison, compare_controllers
 
 MIN_EPISODE_COUNT = 10
@@ -30,7 +31,7 @@ _FLEET_BUILDING_COUNT_RANGE = (MIN_EPISODE_COUNT, 1000)
 
 @dataclass(frozen=True)
 class PolicyReport:
-    """Controllers are `policy`, `thermostat` and, for buildings, `precooling` and `perfect_foresight`."""
+    """Controllers are `policy`, `thermostat` and, for buildings, the other baselines of docs/buildings.md."""
 
     metrics: dict[str, Comparison]
     """Always has `return`. Buildings add the metrics of `compare_records` and `FleetLoad.compare_peaks`."""
@@ -70,11 +71,19 @@ def create_controllers(task: BuildingTask, spec: PolicySpec, parameters: FloatAr
 
 
 def _evaluate_buildings(
-    task: BuildingTask, spec: PolicySpec, parameters: FloatArray, indexes: IntArray, include_bound: bool
+    task: BuildingTask,
+    spec: PolicySpec,
+    parameters: FloatArray,
+    indexes: IntArray,
+    include_bound: bool,
+    include_predictive: bool,
 ) -> PolicyReport:
+    predictive_actions = compute_predictive_actions(task, indexes) if include_predictive else None
     problem = task.create_problem("evaluation", indexes, indexes)
     controllers = create_controllers(task, spec, parameters)
     records = {name: ControllerTrace(problem, run_day(problem)) for name, run_day in controllers.items()}
+    if predictive_actions is not None:
+        records["predictive"] = ControllerTrace(problem, problem.run_schedule(predictive_actions))
     if include_bound and not problem.buildings.home:  # no linear program bounds equipment that cycles
         bounds, temperatures = solve_optimal_temperatures(problem)
         records["perfect_foresight"] = ControllerTrace(
@@ -129,10 +138,12 @@ def evaluate_policy(
     parameters: FloatArray,
     episode_count: int = 2000,
     include_bound: bool = True,
+    include_predictive: bool = False,
 ) -> PolicyReport:
     """Run the deterministic policy for one episode on each of `episode_count` held-out members.
 
     `include_bound` adds the perfect-foresight bound of the building task, at about 5 ms per episode.
+    `include_predictive` adds model predictive control, which solves that program 24 times per episode.
     """
     if not MIN_EPISODE_COUNT <= episode_count <= MAX_EPISODE_COUNT:
         raise InputError(
@@ -140,7 +151,9 @@ def evaluate_policy(
         )
     indexes = np.arange(episode_count)
     if isinstance(task, BuildingTask):
-        return _evaluate_buildings(task, spec, parameters, indexes, include_bound)
+        return _evaluate_buildings(task, spec, parameters, indexes, include_bound, include_predictive)
+    if include_predictive:
+        raise InputError("the predictive baseline needs a job with the building environment")
     returns = {
         "policy": evaluate_returns(spec, parameters, task, indexes, indexes),
         **task.compute_baseline_returns(indexes, indexes),

@@ -20,6 +20,7 @@ _COLORS = {
     "policy": "#0072B2",
     "thermostat": "#7F7F7F",
     "precooling": "#E69F00",
+    "predictive": "#D55E00",
     "perfect_foresight": "#009E73",
 }
 _METRIC_TITLES = {

@@ -2,49 +2,59 @@
 
 import contextlib
 import datetime
+import math
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
-from functools import partial
-from itertools import chain
+from functools import partial, wraps
 from pathlib import Path
-from typing import Any, NamedTuple, TypeVar
-
-import msgspec
+from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar, cast
 
 from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.config.migration import migrate_job
-from fleetgrad.config.replica import load_administrator_config
+from fleetgrad.config.replica import (
+    AdministratorConfig,
+    ClusterLayout,
+    Membership,
+    ReplicaEndpoints,
+    load_administrator_config,
+    load_replica_config,
+)
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator import job as jobs
-from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device, Enrolment, Entry, Rollout, decode_entry
-from fleetgrad.errors import InputError
+from fleetgrad.coordinator.entries import (
+    COMMIT_ID_SIZE,
+    Device,
+    Entry,
+    RepositoryLink,
+    Rollout,
+    decode_entry,
+)
+from fleetgrad.coordinator.ramps import MAX_RAMP_SECONDS
+from fleetgrad.errors import InputError, UnconfirmedChangeError
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import decode_update
 from fleetgrad.server.admin import api, documents
-from fleetgrad.server.admin.api import UnavailableError
-from fleetgrad.server.admin.changes.devices import (
-    check_concurrent_enrolments,
-    index_devices,
-    is_simulated_name,
+from fleetgrad.server.admin.api import AccessDeniedError, UnavailableError
+from fleetgrad.server.admin.changes.release_record import check_releases
+from fleetgrad.server.admin.client.device_spool import DeviceSpool
+from fleetgrad.server.admin.client.enrolment import (
+    SendRequest,
+    check_enrolment,
+    commit_enrolment,
+    split_into_requests,
 )
-from fleetgrad.server.admin.changes.releases import MIN_RELEASES, check_releases, is_release_before
 from fleetgrad.server.admin.client.job_upload import upload_job
-from fleetgrad.server.admin.client.receipts import (
-    RECEIPTS_DIRECTORY,
-    Receipt,
-    defer_write_errors,
-    write_receipt,
-)
-from fleetgrad.server.admin.client.transport import AdminTransport
+from fleetgrad.server.admin.client.transport import AdminTransport, UnknownRequestError
 from fleetgrad.server.admin.documents import DeviceRecord, WriteResult
 
-__all__ = ["AdminClient", "ClusterJob", "CommittedPolicy", "UnavailableError"]
+__all__ = ["AccessDeniedError", "AdminClient", "ClusterJob", "CommittedPolicy", "UnavailableError"]
 
 _MAX_CONCURRENT_WRITE_COUNT = 32
+_OPTIONAL_LINK = cast(type[RepositoryLink | None], RepositoryLink | None)
 
-Item = TypeVar("Item")
+Parameters = ParamSpec("Parameters")
 Document = TypeVar("Document")
 
 
@@ -58,54 +68,100 @@ class CommittedPolicy(NamedTuple):
     coefficients: Coefficients
 
 
-def _split_into_requests(items: Iterable[Item]) -> Iterator[list[Item]]:
-    batch: list[Item] = []
-    byte_count = 0
-    for item in items:
-        item_bytes = len(msgspec.msgpack.encode(item))
-        if batch and byte_count + item_bytes > api.MAX_WRITE_BYTES:
-            yield batch
-            batch, byte_count = [], 0
-        batch.append(item)
-        byte_count += item_bytes
-    if batch:
-        yield batch
+def _confirm_write(
+    write: Callable[Concatenate["AdminClient", Parameters], Document],
+) -> Callable[Concatenate["AdminClient", Parameters], Document]:
+    @wraps(write)
+    def write_and_confirm(
+        client: "AdminClient", /, *arguments: Parameters.args, **options: Parameters.kwargs
+    ) -> Document:
+        result = write(client, *arguments, **options)
+        if client.confirms_writes:
+            client.confirm_log()
+        return result
 
-
-def _create_receipt(result: WriteResult, **fields: Any) -> Receipt:
-    return Receipt(result.version, result.head_index, result.unix_time or time.time(), **fields)
+    return write_and_confirm
 
 
 class AdminClient:
     """Every read reflects all earlier commits, and every write takes effect at most once.
 
-    Methods raise `InputError` for an invalid request, and `UnavailableError` if no replica serves it within
-    `timeout_seconds`. An instance holds no connection, and may be shared between threads.
+    Methods raise `InputError` for an invalid request, its subclass `AccessDeniedError` for a forbidden one,
+    and `UnavailableError` if no replica serves it within `timeout_seconds`. An instance holds no connection,
+    and may be shared between threads.
 
     A write fails instead of undoing an entry after its `read_index`, which is the result of `get_read_index`
     from before the reads on which it depends. The default is the head at the time of the call.
     """
 
     def __init__(
-        self, directory: Path | str, timeout_seconds: float = 30.0, replica_name: str | None = None
+        self,
+        directory: Path | str,
+        timeout_seconds: float = 30.0,
+        replica_name: str | None = None,
+        *,
+        confirms_writes: bool = True,
     ) -> None:
         """`directory` is the cluster directory, its `administrator` directory, or `administrator.toml`.
 
-        With `replica_name`, the client uses only that replica.
+        With `replica_name`, the client uses only that replica. With `confirms_writes`, each write ends with
+        `confirm_log`, which raises `UnconfirmedChangeError` after the whole write has taken effect.
         """
+        self.confirms_writes = confirms_writes
         config = load_administrator_config(Path(directory))
         self.credentials_path = config.credentials_path
-        self.receipts_directory = config.credentials_path.with_name(RECEIPTS_DIRECTORY)
         self.replicas = [replica for replica in config.replicas if replica_name in (None, replica.name)]
         if not self.replicas:
             raise InputError(f"replica_name={replica_name!r} is not a replica of {directory}")
         transport = AdminTransport(config, self.replicas, timeout_seconds)
+        self._timeout_seconds = timeout_seconds
         self.send_request = transport.send_request
         self.iterate_archive_file = transport.iterate_archive_file
 
-    def list_agent_addresses(self) -> tuple[ReplicaAddress, ...]:
-        """Return the replicas' addresses as an agent's `Identity` holds them."""
-        return tuple(ReplicaAddress(r.host, r.agent_udp_port, r.agent_http_port) for r in self.replicas)
+    def send_as_replica(self, request: api.Request, schema: type[Document]) -> Document:
+        """Use a replica's certificate if this client belongs to a cluster directory that has one.
+
+        That directory's holder has the replicas' secrets already. Any other client uses its own certificate.
+        """
+        layout = ClusterLayout(self.credentials_path.parent.parent)
+        if self.credentials_path.parent == layout.administrator_config_path.parent:
+            for replica in self.replicas:
+                if (path := layout.get_replica_config_path(replica.name)).exists():
+                    credentials_path = load_replica_config(path).credentials_path
+                    config = AdministratorConfig(tuple(self.replicas), str(credentials_path))
+                    transport = AdminTransport(config, self.replicas, self._timeout_seconds)
+                    return transport.send_request(request, schema)
+        return self.send_request(request, schema)
+
+    def _iterate_senders(self) -> Iterator[SendRequest]:
+        """Yield one for each replica, which it tries first."""
+        yield self.send_request
+        config = AdministratorConfig(tuple(self.replicas), str(self.credentials_path))
+        for index in range(1, len(self.replicas)):
+            replicas = self.replicas[index:] + self.replicas[:index]
+            yield AdminTransport(config, replicas, self._timeout_seconds).send_request
+
+    def list_operators(self) -> list[documents.OperatorRecord]:
+        return self.send_request(api.ListOperators(), list[documents.OperatorRecord])
+
+    @_confirm_write
+    def revoke_operator(self, name: str, reason: str = "") -> WriteResult:
+        return self.send_request(api.RevokeOperator(self.create_write_id(), name, reason), WriteResult)
+
+    def fetch_replicas(self) -> list[ReplicaEndpoints]:
+        """Return the current members. This client's file may be older, but has the address after a move."""
+        try:
+            membership = self.send_request(api.GetMembership(), Membership)
+        except UnknownRequestError:  # release 0.7.0 cannot change its members
+            return self.replicas
+        known_replicas = {replica.name: replica for replica in self.replicas}
+        return [known_replicas.get(address.name, address) for address in membership.list_addresses()]
+
+    def list_agent_addresses(self, replicas: Iterable[ReplicaEndpoints] = ()) -> tuple[ReplicaAddress, ...]:
+        """Return the addresses of `replicas`, by default this client's, as an `Identity` holds them."""
+        return tuple(
+            ReplicaAddress(r.host, r.agent_udp_port, r.agent_http_port) for r in replicas or self.replicas
+        )
 
     def get_read_index(self) -> int:
         """Return the head as of the time of the call, also if no replica answered until later.
@@ -124,14 +180,10 @@ class AdminClient:
                     index = entry.index - 1
         return index
 
-    def _create_write_id(self, after_index: int | None = None) -> api.WriteId:
+    def create_write_id(self, after_index: int | None = None) -> api.WriteId:
         return api.WriteId(os.urandom(COMMIT_ID_SIZE), after_index or self.get_read_index())
 
-    def _open_receipt_writer(self) -> contextlib.AbstractContextManager[Callable[[Receipt], None]]:
-        public_key = self.get_server_key().public_key
-        return defer_write_errors(partial(write_receipt, self.receipts_directory, public_key))
-
-    def _read_entry(self, index: int) -> Entry:
+    def read_entry(self, index: int) -> Entry:
         return decode_entry(next(self.iterate_entry_pages(index, index))[0])
 
     def _observe_cluster(
@@ -153,6 +205,46 @@ class AdminClient:
     def get_head_index(self) -> int:
         return self.send_request(api.GetHeadIndex(), int)
 
+    def confirm_log(self, closes_previous: bool = False) -> None:
+        """Return once the repository holds every entry that was committed before the call.
+
+        The wait continues for as long as the upload of a backlog makes progress.
+        """
+        lag_entries = math.inf
+        while True:
+            try:
+                failure = self.send_request(api.ConfirmLog(closes_previous), documents.Confirmation).failure
+            except UnavailableError as error:
+                raise UnconfirmedChangeError(str(error)) from error
+            except AccessDeniedError as error:
+                raise UnconfirmedChangeError(str(error)) from error
+            except InputError as error:
+                raise UnconfirmedChangeError(f"upgrade every replica to release 0.8.0 ({error})") from error
+            if failure is None:
+                return
+            if failure.state == "fenced":
+                raise InputError(
+                    f"the change is not confirmed, because this cluster is fenced: {failure.detail}. It may "
+                    "be committed here, but a fenced cluster grants no lease and uploads nothing; repeat the "
+                    "command on the cluster that has the repository"
+                )
+            if failure.state != "available" or failure.lag_entries >= lag_entries:
+                raise UnconfirmedChangeError(failure.detail or f"the upload to {failure.url} timed out")
+            lag_entries = failure.lag_entries
+
+    def get_repository(self) -> RepositoryLink | None:
+        return self.send_request(api.GetRepository(), _OPTIONAL_LINK)
+
+    def create_repository(
+        self, url: str, current: RepositoryLink | None, recovery_public_key: bytes | None
+    ) -> WriteResult:
+        """Replace `current`, a result of `get_repository`. `confirm_log` waits for the upload."""
+        parent_id = current.repository_id if current else ""
+        is_new_key = recovery_public_key not in (None, current and current.recovery_public_key)
+        return (self.send_as_replica if is_new_key else self.send_request)(
+            api.CreateRepository(self.create_write_id(), parent_id, url, recovery_public_key), WriteResult
+        )
+
     def get_job(self) -> ClusterJob:
         """Return the job, with its current coordinator settings, and its policy specification."""
         table, spec = self.send_request(api.GetJob(), tuple[dict[str, Any], PolicySpec])
@@ -161,8 +253,12 @@ class AdminClient:
     def read_job(self, job_index: int | None = None) -> jobs.Job:
         """Return the job at `ClusterStatus.job_index`, by default the current one, with its inputs."""
         return jobs.read_job_entry(
-            self._read_entry, self.get_status().job_index if job_index is None else job_index
+            self.read_entry, self.get_status().job_index if job_index is None else job_index
         )
+
+    def read_version_entry(self) -> Entry:
+        """Return the entry that committed the latest version."""
+        return self.read_entry(self.get_version().entry_index)
 
     def read_version_job(self, version: int) -> jobs.Job:
         """Return the job under which `version` was committed."""
@@ -177,16 +273,18 @@ class AdminClient:
             yield from (entry for entry in entries if entry.action in ("create", "update"))
             max_index = entries[-1].index - 1
 
+    @_confirm_write
     def update_job(self, job: jobs.Job, parent_job_index: int, reason: str = "") -> WriteResult:
         """Replace the job at `parent_job_index` with the result of `capture_job_update`."""
         status = self.get_status()  # a replica with an earlier release may serve the writes
-        check_releases(api.UpdateJob, {replica.name: replica.release for replica in status.replicas})
+        check_releases({replica.name: replica.release for replica in status.replicas})
         commit_write = partial(self.send_request, schema=WriteResult)
         return upload_job(commit_write, job, status.head_index, parent_job_index, reason)
 
     def get_rollout(self) -> Rollout:
         return self.send_request(api.GetRollout(), Rollout)
 
+    @_confirm_write
     def set_rollout(
         self,
         fraction: float,
@@ -194,24 +292,22 @@ class AdminClient:
         keeps_label_shares: bool = False,
         reason: str = "",
         *,
+        ramp_seconds: float = 0.0,
         read_index: int | None = None,
     ) -> WriteResult:
-        """Set the share of the devices with all of `labels` that acts on the policy."""
+        """Set the share of the devices with all of `labels` that acts, at once or over `ramp_seconds`."""
+        if not 0 <= ramp_seconds <= MAX_RAMP_SECONDS:
+            raise InputError(f"ramp_seconds={ramp_seconds} is not from 0 to {MAX_RAMP_SECONDS}")
         if not 0 <= fraction <= 1:
             raise InputError(f"fraction={fraction} is not from 0 to 1; 5% is 0.05")
-        write_id = self._create_write_id(read_index)
-        if fraction and any(not share.fraction for share in self.get_rollout().label_shares):
-            # The replica computes the shares, and release 0.5.0 drops the exceptions to an exclusion.
-            check_releases(api.SetRollout, {r.name: r.release for r in self.get_status().replicas}, "0.6.0")
-        with self._open_receipt_writer() as save_receipt:
-            request = api.SetRollout(write_id, fraction, dict(labels), keeps_label_shares, reason)
-            result = self.send_request(request, WriteResult)
-            rollout = result.rollout or self._read_entry(result.head_index).body
-            save_receipt(_create_receipt(result, rollout=rollout, rollout_labels=dict(labels)))
-        return result
+        write_id = self.create_write_id(read_index)
+        request = api.SetRollout(
+            write_id, fraction, dict(labels), keeps_label_shares, reason, ramp_seconds or None
+        )
+        return self.send_request(request, WriteResult)
 
     def read_rollout_entries(self) -> list[Entry]:
-        """Return the genesis entry and every enrolment, revocation and rollout, oldest first."""
+        """Return the genesis entry and every enrolment, revocation, rollout and promotion, oldest first."""
         entries: list[Entry] = []
         max_index = self.get_head_index()
         while max_index > 0:
@@ -260,7 +356,7 @@ class AdminClient:
         """Return those of `names` that are enrolled."""
         return {
             record.name: record
-            for batch in _split_into_requests(names)
+            for batch in split_into_requests(names)
             for record in self.send_request(api.FindDevices(batch), list[DeviceRecord])
         }
 
@@ -286,6 +382,44 @@ class AdminClient:
                 return
             agent_index = page[-1].agent_index
 
+    def summarize_rollout(
+        self, timeout_seconds: float | None = None, max_device_count: int | None = None
+    ) -> documents.RolloutSummary:
+        return self.send_request(
+            api.SummarizeRollout(max_device_count), documents.RolloutSummary, timeout_seconds
+        )
+
+    def has_labelled_device(self, labels: Mapping[str, str]) -> bool:
+        """The archive's search is slower, but needs neither the device table nor release 0.8.0."""
+        with contextlib.suppress(UnavailableError, InputError):
+            return self.send_request(api.HasLabelledDevice(dict(labels)), bool, timeout_seconds=0)
+        return any(self.iterate_devices(labels, page_size=1))
+
+    def iterate_rollout_devices(self, is_unstopped: bool = False) -> Iterator[DeviceRecord]:
+        """Yield the devices in the rollout, or those that may act outside it, in order of enrolment."""
+        request = api.ListRolloutDevices(is_unstopped, 0, api.MAX_PAGE_SIZE)
+        while page := self.send_request(request, list[DeviceRecord]):
+            yield from page
+            request.after_agent_index = page[-1].agent_index
+
+    def get_key_status(self) -> documents.KeyStatus:
+        return self.send_request(api.GetKeyStatus(), documents.KeyStatus)
+
+    def count_key_reach(self) -> documents.KeyReach:
+        return self.send_request(api.CountKeyReach(), documents.KeyReach)
+
+    def iterate_stranded_devices(self) -> Iterator[DeviceRecord]:
+        """Yield the devices that are not known to trust the root key, in order of enrolment."""
+        request = api.ListStrandedDevices(0, api.MAX_PAGE_SIZE)
+        while page := self.send_request(request, list[DeviceRecord]):
+            yield from page
+            request.after_agent_index = page[-1].agent_index
+
+    def change_keys(self, request_type: Callable[..., api.KeyRequest], *fields: object) -> WriteResult:
+        """`fields` follow the request's `write_id`. See `deployment.key_replacement`."""
+        send_request = self.send_as_replica if request_type is api.SetRootKey else self.send_request
+        return send_request(request_type(self.create_write_id(), *fields), WriteResult)
+
     def list_outcomes(self, name: str, max_count: int) -> list[documents.OutcomeRecord]:
         """Return the device's decided submissions, highest sequence first."""
         return self.send_request(api.ListOutcomes(name, max_count), list[documents.OutcomeRecord])
@@ -294,6 +428,7 @@ class AdminClient:
         """Rank the devices by their last `hours` of fleet time, and list the faulty and the silent ones."""
         return self.send_request(api.ListSuspects(max_count, hours), documents.Suspects)
 
+    @_confirm_write
     def enrol_devices(
         self,
         devices: Iterable[Device],
@@ -305,91 +440,63 @@ class AdminClient:
         """Add devices or replace their keys and labels. Return how many were new or different.
 
         All of `devices` are validated before the first write. After an interruption, repeat the call.
-        `api.EnrolDevices` describes the switches.
+        `api.EnrolDevices` describes the switches. `DeviceSpool` bounds the memory, and decides the order.
         """
-        changed_count, read_index = 0, read_index or self.get_read_index()
-        unsent_devices = {device.name: device for device in index_devices(devices).values()}
-        batches = list(_split_into_requests(unsent_devices.values()))
-        switches = allows_mixed_fleet, reuses_keys
-        if len(batches) > 1:
-            self._check_enrolment(batches, self._create_write_id(read_index), switches)
-        with self._open_receipt_writer() as save_receipt:
-            for batch in batches:
-                request = api.EnrolDevices(self._create_write_id(read_index), batch, *switches)
-                result = self.send_request(request, WriteResult)
-                if real_devices := [device for device in batch if not is_simulated_name(device.name)]:
-                    save_receipt(
-                        _create_receipt(result, enrolled_devices=real_devices, reuses_keys=reuses_keys)
-                    )
-                for device in batch:
-                    del unsent_devices[device.name]
-                changed_count += result.device_count
-                if unsent_devices:
-                    read_index = self._advance_read_index(read_index, result, unsent_devices)
-        return changed_count
+        read_index = read_index or self.get_read_index()
+        with contextlib.ExitStack() as resources:
+            if not isinstance(spool := devices, DeviceSpool):
+                spool = DeviceSpool(resources)
+                spool.add_devices(devices)
+            template = api.EnrolDevices(self.create_write_id(read_index), [], allows_mixed_fleet, reuses_keys)
+            check_enrolment(self._iterate_senders(), spool, template)
+            return commit_enrolment(self.send_request, self.iterate_entry_pages, spool, template)
 
-    def _advance_read_index(
-        self, read_index: int, result: WriteResult, unsent_devices: dict[str, Device]
-    ) -> int:
-        """Spare later batches a scan of the earlier ones. A replica must still see others' writes."""
-        pages = self.iterate_entry_pages(read_index + 1, result.head_index - 1)
-        entries = list(map(decode_entry, chain.from_iterable(pages)))
-        check_concurrent_enrolments(entries, unsent_devices)
-        return next(
-            (e.index - 1 for e in entries if isinstance(e.body, Enrolment | Rollout)), result.head_index
-        )
-
-    def _check_enrolment(
-        self, batches: list[list[Device]], write_id: api.WriteId, switches: tuple[bool, bool]
-    ) -> None:
-        min_release = MIN_RELEASES[api.CheckEnrolment]
-        if any(is_release_before(r.release, min_release) for r in self.get_status().replicas):
-            return
-        devices_by_kind = {is_simulated_name(device.name): device for device in chain.from_iterable(batches)}
-        mixed_batches = [list(devices_by_kind.values())] if len(devices_by_kind) > 1 else []
-        for batch in batches[1:] + mixed_batches:
-            self.send_request(api.CheckEnrolment(write_id, batch, *switches), WriteResult)
-
+    @_confirm_write
     def revoke_devices(self, names: Iterable[str], reason: str = "") -> int:
         """Revoke devices permanently, with their pending submissions. Return how many are newly revoked."""
         revoked_count = 0
-        with self._open_receipt_writer() as save_receipt:
-            for batch in _split_into_requests(names):
-                request = api.RevokeDevices(self._create_write_id(), batch, reason)
-                result = self.send_request(request, WriteResult)
-                save_receipt(_create_receipt(result, revoked_names=batch, reason=reason))
-                revoked_count += result.device_count
+        for batch in split_into_requests(names):
+            request = api.RevokeDevices(self.create_write_id(), batch, reason)
+            revoked_count += self.send_request(request, WriteResult).device_count
         return revoked_count
 
+    @_confirm_write
     def set_quarantine(
         self, names: Iterable[str], is_release: bool, reason: str = "", *, read_index: int | None = None
     ) -> None:
         """Keep the devices' submissions out of every later version, or with `is_release` admit them again."""
         read_index = read_index or self.get_read_index()
-        with self._open_receipt_writer() as save_receipt:
-            for batch in _split_into_requests(names):
-                request = api.SetQuarantine(self._create_write_id(read_index), batch, is_release, reason)
-                result = self.send_request(request, WriteResult)
-                save_receipt(
-                    _create_receipt(result, reason=reason, quarantine_names=batch, is_release=is_release)
-                )
+        for batch in split_into_requests(names):
+            request = api.SetQuarantine(self.create_write_id(read_index), batch, is_release, reason)
+            self.send_request(request, WriteResult)
 
+    @_confirm_write
     def pause_training(self, reason: str) -> WriteResult:
         if not reason.strip():
             raise InputError(f"reason={reason!r} is empty")
-        return self.send_request(api.SetPause(self._create_write_id(), reason), WriteResult)
+        return self.send_request(api.SetPause(self.create_write_id(), reason), WriteResult)
 
+    @_confirm_write
     def resume_training(self) -> WriteResult:
-        return self.send_request(api.SetPause(self._create_write_id(), ""), WriteResult)
+        return self.send_request(api.SetPause(self.create_write_id(), ""), WriteResult)
 
+    @_confirm_write
     def roll_back_policy(self, source_version: int, reason: str = "") -> WriteResult:
         """Commit the weights of `source_version` as a new version. All earlier gradients become stale."""
-        request = api.RollBackPolicy(self._create_write_id(), source_version, reason)
-        with self._open_receipt_writer() as save_receipt:
-            result = self.send_request(request, WriteResult)
-            save_receipt(_create_receipt(result, rollback_source_version=source_version))
-        return result
+        request = api.RollBackPolicy(self.create_write_id(), source_version, reason)
+        return self.send_request(request, WriteResult)
 
+    @_confirm_write
+    def promote_policy(
+        self, source_version: int | None, canary_fraction: float | None = None, reason: str = ""
+    ) -> WriteResult:
+        """Commit a new stable version. An argument of None keeps the stable weights or the share."""
+        if canary_fraction is not None and not 0 <= canary_fraction <= 1:
+            raise InputError(f"canary_fraction={canary_fraction} is not from 0 to 1; 5% is 0.05")
+        request = api.PromotePolicy(self.create_write_id(), source_version, canary_fraction, reason)
+        return self.send_request(request, WriteResult)
+
+    @_confirm_write
     def configure_training(self, settings: Mapping[str, Any]) -> WriteResult:
         """Change fields of `CoordinatorConfig`."""
-        return self.send_request(api.ConfigureTraining(self._create_write_id(), dict(settings)), WriteResult)
+        return self.send_request(api.ConfigureTraining(self.create_write_id(), dict(settings)), WriteResult)

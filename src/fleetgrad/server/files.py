@@ -8,16 +8,9 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.durability import create_directory_durably as create_directory_durably
+from fleetgrad.durability import sync_path as sync_path
 from fleetgrad.errors import InputError
-
-
-def sync_path(path: Path) -> None:
-    """Flush a file's data and metadata, or a directory's entries."""
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)
 
 
 def sync_replica_files(config: ReplicaConfig, config_path: Path) -> None:
@@ -31,14 +24,6 @@ def sync_replica_files(config: ReplicaConfig, config_path: Path) -> None:
             # An absent archive, another user's parent directory and a read-only mount need no flush.
             if error.errno not in (errno.ENOENT, errno.EACCES, errno.EINVAL, errno.EROFS):
                 raise InputError(f"cannot flush {path} to disk: {error}") from error
-
-
-def create_directory_durably(directory: Path, mode: int = 0o700) -> None:
-    """Create `directory` and its missing parents, and flush their entries."""
-    missing_paths = [path for path in (directory, *directory.parents) if not path.is_dir()]
-    directory.mkdir(mode, parents=True, exist_ok=True)
-    for path in missing_paths:
-        sync_path(path.parent)
 
 
 def get_staging_path(path: Path) -> Path:

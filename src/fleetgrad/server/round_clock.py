@@ -49,7 +49,7 @@ class RoundClock:
 
         If it began a whole round late, there was an outage, and the missed rounds close at once. After more
         than `MAX_OVERDUE_ROUNDS`, a new schedule starts. If only its computation overran, the next round's
-        submissions are pending, and waiting would halve the throughput (journal/ingest-limits.md).
+        submissions are pending, and waiting would halve the throughput (journal/decisions/ingest-limits.md).
         """
         round_seconds = get_round_wall_seconds(state)
         scheduled_time = self.close_time + round_seconds

@@ -1,17 +1,20 @@
 """SSL contexts for the credentials that `fleetgrad cluster init` creates.
 
 There are two private certificate authorities. Internal ports and etcd trust only the replica authority; the
-admin port also trusts the administrator authority. Any certificate of the replica authority identifies a
-replica of this cluster, so clients verify the chain and not the host name.
+admin port also trusts the administrator authority, and each operator's own certificate.
+Any certificate of the replica authority identifies a replica of this cluster, so clients verify the chain and
+not the host name.
 """
 
-import hashlib
 import os
+import re
+import secrets
 import socket
 import ssl
 from pathlib import Path
 
 from fleetgrad.config.replica import AdministratorConfig, ReplicaConfig
+from fleetgrad.coordinator.keys import hash_server_key as hash_server_key
 from fleetgrad.errors import InputError
 
 CERTIFICATE_FILE = "certificate.pem"
@@ -24,6 +27,16 @@ SERVER_KEY_DIGEST_VARIABLE = "FLEETGRAD_SERVER_KEY_DIGEST"
 """The supervisor sets it for its children, since `replica.toml` may have no `server_key_digest`."""
 
 _HANDSHAKE_TIMEOUT_SECONDS = 3.0
+
+
+def create_operator_subject(name: str) -> str:
+    """The random part distinguishes an operator's certificates, which a verifier finds by this name."""
+    return f"operator {secrets.token_hex(6)} {name}"
+
+
+def parse_operator_name(common_name: str) -> str | None:
+    match = re.fullmatch("operator [0-9a-f]{12} (.+)", common_name)
+    return match[1] if match else None
 
 
 def _create_context(protocol: ssl._SSLMethod, directory: Path, *authority_files: str) -> ssl.SSLContext:
@@ -72,13 +85,8 @@ def verify_server_certificate(host: str, port: int, authority_pem: str) -> None:
             raise HandshakeTimeoutError("the TLS handshake timed out") from error
 
 
-def hash_server_key(private_key: bytes) -> str:
-    """The public key would not do: it ignores five bits, on which the keys derived by hashing depend."""
-    return hashlib.blake2b(key=private_key, person=b"fleetgrad-digest", digest_size=16).hexdigest()
-
-
 def load_server_private_key(config: ReplicaConfig) -> bytes:
-    """Return the X25519 private key of the agent protocol, which all replicas share."""
+    """Return the X25519 key with which the cluster was created or restored. See `server.server_keys`."""
     path = config.credentials_path / SERVER_KEY_FILE
     try:
         key = path.read_bytes()

@@ -10,10 +10,8 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray
 from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.estimation.building_model.baselines import Schedule
-from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS
-from fleetgrad.estimation.building_model.episodes import BuildingEpisodes
+from fleetgrad.estimation.building_model.days import HOURS
 from fleetgrad.estimation.building_model.problem import ControlProblem
-from fleetgrad.estimation.trajectories import compute_deployed_returns
 from fleetgrad.estimation.version_check import (
     ActionLimits,
     Choice,
@@ -106,10 +104,6 @@ class DeviceChecks:
 
     def rate_version(self, parameters: FloatArray) -> Candidate:
         actions, day_ratings, _ = self._rate_today(lambda days: days.run_policy(self._spec, parameters))
-        if not self._problem.buildings.nameplate.is_home:  # the policy acts on each hour's observations
-            episodes = BuildingEpisodes(self._problem)
-            compute_deployed_returns(self._spec, parameters, episodes, HOUR_COUNT)
-            actions = np.array(episodes.actions)
         return Candidate(actions, day_ratings, self._checks[1].run_policy(self._spec, parameters).ratings)
 
     def compute_realizations(self, versions: Sequence[RatedVersion]) -> list[Realization]:

@@ -31,9 +31,12 @@ from fleetgrad.simulation.workers import CONTEXT, WorkerPool, count_usable_cores
 
 _CPU_SECONDS_PER_EPISODE = 0.001
 """For the default policy, with a margin."""
+_CPU_SHARE_PER_AGENT = 1e-5
+"""Of a core, in real time: an online agent's polls, fetches and timers."""
 _COMPUTE_SECONDS = 0.4
 _POLL_INTERVAL_SECONDS = 0.5
 _MIN_EVALUATION_INTERVAL_SECONDS = 5.0
+_ADVICE = "create the cluster with `fleetgrad cluster up --scenario` and this scenario"
 
 
 def _check_no_real_devices(client: AdminClient) -> None:
@@ -44,7 +47,7 @@ def _check_no_real_devices(client: AdminClient) -> None:
                 raise create_mixed_fleet_error(device.name)
 
 
-def _adopt_cluster_job(scenario: Scenario, client: AdminClient) -> Trainer:
+def adopt_cluster_job(scenario: Scenario, client: AdminClient) -> Trainer:
     """Combine the scenario's fleet and environment with the cluster's learning and coordinator settings."""
     job, spec = client.get_job()
     scenario = scenario.inherit_defaults(job)
@@ -56,27 +59,32 @@ def _adopt_cluster_job(scenario: Scenario, client: AdminClient) -> Trainer:
         scenario = replace(scenario, environment=replace(scenario.environment, reward=job.environment.reward))
     policy = replace(scenario.policy, action_std=spec.action_std)  # replies bring the current value
     trainer = Trainer(replace(scenario, policy=policy, learning=job.learning, coordinator=job.coordinator))
-    advice = "create the cluster with `fleetgrad cluster up --scenario` and this scenario"
     if trainer.basis.spec != spec:
         raise InputError(
-            f"the scenario's policy is {trainer.basis.spec}, but the cluster's is {spec}; {advice}"
-        )
-    config = job.coordinator
-    if scenario.fleet.online_count <= MIN_POPULATION_FRACTION * config.min_active_agents:
-        raise InputError(
-            f"fleet.online_count={scenario.fleet.online_count} can never outnumber the adversaries that the "
-            f"cluster assumes with min_active_agents={config.min_active_agents}; {advice}"
+            f"the scenario's policy is {trainer.basis.spec}, but the cluster's is {spec}; {_ADVICE}"
         )
     return trainer
 
 
+def _check_fleet_size(scenario: Scenario) -> None:
+    config = scenario.coordinator
+    if scenario.fleet.online_count <= MIN_POPULATION_FRACTION * config.min_active_agents:
+        raise InputError(
+            f"fleet.online_count={scenario.fleet.online_count} can never outnumber the adversaries that the "
+            f"cluster assumes with min_active_agents={config.min_active_agents}; {_ADVICE}"
+        )
+
+
 def create_provisioning(scenario: Scenario, client: AdminClient) -> Provisioning:
+    server_key = client.get_server_key()
     return Provisioning(
         secret=os.urandom(KEY_SIZE),  # the keys of a run are of no use to anyone afterwards
-        server_public_key=client.get_server_key().public_key,
+        server_public_key=server_key.public_key,
         replicas=client.list_agent_addresses(),
         overhead=UDP_IPV4_OVERHEAD if scenario.fleet.transport == "udp" else HTTP_IPV4_OVERHEAD,
         compute_seconds=_COMPUTE_SECONDS * scenario.coordinator.time_scale,
+        root=server_key.root,
+        key_generation=server_key.generation,
     )
 
 
@@ -86,6 +94,7 @@ def _choose_worker_count(scenario: Scenario, machine_count: int) -> int:
     window_seconds = window_rounds * config.round_seconds / config.time_scale
     episode_count = scenario.fleet.online_count * scenario.learning.episodes_per_gradient / machine_count
     core_count = episode_count * _CPU_SECONDS_PER_EPISODE / window_seconds
+    core_count += scenario.fleet.online_count / machine_count * config.time_scale * _CPU_SHARE_PER_AGENT
     return min(math.ceil(2 * core_count), count_usable_cores())
 
 
@@ -132,16 +141,22 @@ def run_live_fleet(
     machine_count: int = 1,
     history_directory: Path | None = None,
     allows_real_devices: bool = False,
+    is_whole_fleet: bool = True,
     trainer_type: type[Trainer] = Trainer,
     report_progress: ProgressCallback = lambda _: None,
 ) -> RunResult:
-    """Enrol and run the members whose index is `machine_index` modulo `machine_count`."""
+    """Enrol and run the members whose index is `machine_index` modulo `machine_count`.
+
+    Unless `is_whole_fleet`, the caller has enrolled other simulated devices, which fill the rounds.
+    """
     wall_start_time = time.monotonic()
-    client = AdminClient(cluster_directory)
-    if not allows_real_devices:
+    client = AdminClient(cluster_directory, confirms_writes=False)  # a restore needs no simulated device
+    if is_whole_fleet and not allows_real_devices:
         _check_no_real_devices(client)
-    trainer = _adopt_cluster_job(scenario, client)
+    trainer = adopt_cluster_job(scenario, client)
     scenario, basis = trainer.scenario, trainer.basis
+    if is_whole_fleet:
+        _check_fleet_size(scenario)
     provisioning = create_provisioning(scenario, client)
     member_indexes = range(machine_index, scenario.fleet.enrolled_count, machine_count)
     worker_count = worker_count or _choose_worker_count(scenario, machine_count)

@@ -20,8 +20,9 @@ from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.undelivered import Undelivered
 from fleetgrad.coordinator.entries import Device
+from fleetgrad.protocol.certificates import Root
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
-from fleetgrad.protocol.messages import Outcome, Refusal, Reply, Request, Submission
+from fleetgrad.protocol.messages import Outcome, PollReply, Refusal, Reply, Request, Submission
 from fleetgrad.server.admin.changes.devices import SIMULATED_NAME_PREFIX
 from fleetgrad.simulation.availability import create_availability_model
 from fleetgrad.simulation.gradients import GradientJob, Trainer
@@ -45,6 +46,8 @@ class Provisioning:
     replicas: tuple[ReplicaAddress, ...]
     overhead: Overhead
     compute_seconds: float
+    root: Root | None = None
+    key_generation: int = 0
 
     def derive_private_key(self, member_index: int) -> bytes:
         return hashlib.blake2b(str(member_index).encode(), key=self.secret, digest_size=KEY_SIZE).digest()
@@ -172,11 +175,21 @@ class Shard(AgentListener):
         job_count = len(self.pending_jobs)
         handle(member, argument, now)
         if member is not None and not (is_live or member.moves_last) and len(self.pending_jobs) > job_count:
-            member.deferred_events = []
+            self.suspend_member(member)
 
     def take_jobs(self) -> list[PendingJob]:
+        """Return the jobs in order of time, although a member that was suspended requested its own late."""
         jobs, self.pending_jobs = self.pending_jobs, []
-        return jobs
+        return sorted(jobs, key=lambda job: job[2])
+
+    def suspend_member(self, member: Member) -> None:
+        """In virtual time, hold back the member's events until `resume_member`. The others go on."""
+        member.deferred_events = []
+
+    def resume_member(self, member: Member) -> None:
+        for event in member.deferred_events or ():
+            heapq.heappush(self._events, event)
+        member.deferred_events = None
 
     def compute_jobs(self, pending_jobs: Sequence[PendingJob]) -> list[GradientJob]:
         """Run the members' episodes. It touches no agent, so it may run in another thread."""
@@ -187,10 +200,8 @@ class Shard(AgentListener):
 
     def submit_job(self, pending_job: PendingJob, job: GradientJob, time: float) -> None:
         member, request, _ = pending_job
-        for event in member.deferred_events or ():
-            heapq.heappush(self._events, event)
-        member.deferred_events = None
-        request = replace(request, policy=Policy(job.base_version, request.policy.coefficients))
+        self.resume_member(member)
+        request = replace(request, policy=replace(request.policy, version=job.base_version))
         for _ in range(job.submission_count):
             self._schedule(
                 time + job.send_delay,
@@ -217,11 +228,23 @@ class Shard(AgentListener):
     def record_reply(self, name: str, request: Request, reply: Reply | Refusal, now: float) -> None:
         self._listener.record_reply(name, request, reply, now)
 
+    def record_poll_reply(self, name: str, request: Request, reply: PollReply, now: float) -> None:
+        self._listener.record_poll_reply(name, request, reply, now)
+
     def record_policy(self, name: str, policy: Policy, now: float) -> None:
         self._listener.record_policy(name, policy, now)
 
+    def record_traffic(self, name: str, byte_count: int, byte_budget: int, now: float) -> None:
+        self._listener.record_traffic(name, byte_count, byte_budget, now)
+
+    def record_stable_policy(self, name: str, policy: Policy, now: float) -> None:
+        self._listener.record_stable_policy(name, policy, now)
+
     def record_start(self, name: str, now: float) -> None:
         self._listener.record_start(name, now)
+
+    def record_resumption(self, name: str, now: float) -> None:
+        self._listener.record_resumption(name, now)
 
     def record_permission(self, name: str, may_act: bool, now: float) -> None:
         self._listener.record_permission(name, may_act, now)
@@ -251,6 +274,8 @@ class Shard(AgentListener):
             provisioning.server_public_key,
             provisioning.replicas,
             trainer.basis.spec,
+            provisioning.root,
+            provisioning.key_generation,
         )
         is_adversary = trainer.is_adversary(index)
         agent = Agent(

@@ -2,6 +2,7 @@
 
 import itertools
 from bisect import bisect_right
+from collections import defaultdict
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -10,7 +11,8 @@ import numpy as np
 
 from fleetgrad.agent.channel import Transmission
 from fleetgrad.config.scenario import Scenario
-from fleetgrad.coordinator.gateway import Gateway
+from fleetgrad.coordinator.batches import Arrival, create_arrivals
+from fleetgrad.coordinator.gateway import MAX_UNCONFIRMED_REQUESTS, Gateway
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.envs.buildings.simulated_logs import MemberFits
 from fleetgrad.protocol.messages import RefusalReason
@@ -49,6 +51,9 @@ class VirtualWorker:
         self._gateways: dict[int, Gateway] = {}
         """By the number of total outages so far. Shards pass through a round one after another."""
         self._close_time = 0.0
+        self._arrivals: defaultdict[tuple[Gateway, bool], list[Arrival]] = defaultdict(list)
+        """The unanswered requests, by their gateway and whether it has a majority."""
+        self._suspended_members: list[tuple[Shard, Member]] = []
         self._shards = [
             Shard(self._trainer, provisioning, members, partial(self._exchange, shard_index))
             for shard_index, members in enumerate(member_ranges)
@@ -101,8 +106,7 @@ class VirtualWorker:
             shard.submit_job(
                 pending_job, job, close_time if moves_last else request_time + self._compute_seconds
             )
-        for shard in self._shards:
-            shard.run_until(close_time)
+        self._run_shards(close_time)
         state = self._archive.state
         return WorkerState(
             self._take_jobs(),
@@ -112,20 +116,39 @@ class VirtualWorker:
     def get_statistics(self, now: float) -> list[FleetStatistics]:
         return [shard.get_statistics(now) for shard in self._shards]
 
+    def _run_shards(self, end_time: float) -> None:
+        """Members affect each other only through commits, so their next requests can form one batch."""
+        while True:
+            for shard in self._shards:
+                shard.run_until(end_time)
+            if not self._arrivals:
+                return
+            for (gateway, is_confirmed), arrivals in self._arrivals.items():
+                for start in range(0, len(arrivals), MAX_UNCONFIRMED_REQUESTS):
+                    gateway.admit_arrivals(
+                        create_arrivals(arrivals[start : start + MAX_UNCONFIRMED_REQUESTS])
+                    )
+                    batch = gateway.take_unconfirmed()
+                    if is_confirmed:
+                        gateway.answer_exchanges(batch, batch.rows["arrival_time"])
+                    else:
+                        gateway.refuse_exchanges(batch, RefusalReason.NO_QUORUM)
+            for shard, member in self._suspended_members:
+                shard.resume_member(member)
+            self._arrivals.clear()
+            self._suspended_members.clear()
+
     def _exchange(self, shard_index: int, member: Member, transmission: Transmission, now: float) -> None:
         def send(datagrams: list[bytes]) -> None:
             for datagram in datagrams:
-                self._shards[shard_index].send_to_member(member, datagram, now)
+                shard.send_to_member(member, datagram, now)
 
-        failed_replicas = find_failed_replicas(self._outages, now)
-        if transmission.replica_index in failed_replicas:
-            return
-        gateway = self._get_gateway(now)
-        gateway.receive_datagram(transmission.datagram, member.host, send, now)
-        if has_quorum(failed_replicas):
-            gateway.answer_exchanges(gateway.take_unconfirmed(), now)
-        else:
-            gateway.refuse_exchanges(gateway.take_unconfirmed(), RefusalReason.NO_QUORUM)
+        shard, failed_replicas = self._shards[shard_index], find_failed_replicas(self._outages, now)
+        if transmission.replica_index not in failed_replicas:
+            arrival = Arrival(transmission.datagram, member.host, send, now, False)
+            self._arrivals[self._get_gateway(now), has_quorum(failed_replicas)].append(arrival)
+            shard.suspend_member(member)
+            self._suspended_members.append((shard, member))
 
     def _get_gateway(self, now: float) -> Gateway:
         outage_count = bisect_right(self._total_outage_times, now)

@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 import msgspec
 
 from fleetgrad.errors import FleetgradError
-from fleetgrad.storage.archive_schema import open_database
+from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION, open_database
 
 _JSON_ENCODER = msgspec.json.Encoder(order="sorted")
 _DAMAGE_ERROR_NAMES = (
@@ -58,9 +58,21 @@ class ArchiveDatabase:
     def __init__(self, path: Path, read_only: bool, reports_damage: bool) -> None:
         self._report_path = get_damage_report_path(path) if reports_damage else None
         try:
-            self.connection = open_database(path, read_only)
+            self.connection, format_version = open_database(path, read_only)
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             self._raise_converted_error(error)
+        self.has_indexes = format_version == ARCHIVE_FORMAT_VERSION or not read_only
+        """False for a reader of an earlier format, which derives the indexes from the entries."""
+
+    @contextlib.contextmanager
+    def hold_transaction(self) -> Iterator[None]:
+        """Give the reads of the context one snapshot of the database."""
+        if self.connection.in_transaction:
+            yield
+            return
+        with self.connection:
+            self.connection.execute("BEGIN")
+            yield
 
     def fetch_rows(self, statement: str, *parameters: Any) -> list[Any]:
         # Fetching every row ends the read transaction, which would otherwise pin an old snapshot.

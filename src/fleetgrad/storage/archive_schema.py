@@ -7,7 +7,7 @@ from pathlib import Path
 
 from fleetgrad.errors import FleetgradError
 
-ARCHIVE_FORMAT_VERSION = 3
+ARCHIVE_FORMAT_VERSION = 4
 """Raise it in every release that adds an entry or a field. An earlier release leaves an archive of a later
 format untouched, but takes an entry that it cannot read for damage. Format 3 has the tables of format 2."""
 IN_MEMORY = Path(":memory:")
@@ -17,8 +17,15 @@ AGENT_CHECKSUM = (
     "|| quote(labels_json) AS BLOB))"
 )
 
+
+def compute_agent_checksum(index: int, agent_id: int, name: str, public_key: bytes, labels_json: str) -> int:
+    """Return `AGENT_CHECKSUM` of a row whose texts have no null character."""
+    name, labels_json = name.replace("'", "''"), labels_json.replace("'", "''")
+    return zlib.crc32(f"{index} {agent_id}'{name}'X'{public_key.hex().upper()}''{labels_json}'".encode())
+
+
 _FORMAT_1_SCHEMA = """
--- The log itself. Every other table can be rebuilt from it.
+-- The log itself, without the rounds that the snapshot replaces.
 CREATE TABLE entries (entry_index INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE state (id INTEGER PRIMARY KEY CHECK (id = 1), head_index INTEGER NOT NULL, data BLOB NOT NULL);
 CREATE TABLE rounds (round_index INTEGER PRIMARY KEY, entry_index INTEGER NOT NULL);
@@ -36,10 +43,6 @@ CREATE TABLE agents (
     is_revoked INTEGER NOT NULL DEFAULT 0
 );
 CREATE INDEX revoked_agents ON agents (agent_index) WHERE is_revoked;
--- The entry whose manifest decided each key. The primary key makes a second decision impossible.
-CREATE TABLE decisions (
-    agent_index INTEGER, sequence INTEGER, entry_index INTEGER NOT NULL, PRIMARY KEY (agent_index, sequence)
-) WITHOUT ROWID;
 """
 
 # SQLite has no checksums. Format 2 adds these tables, against which reads verify the others, and their
@@ -51,19 +54,29 @@ _REDUNDANT_TABLES = {
         f"agent_index, agent_id, {AGENT_CHECKSUM} AS checksum FROM agents",
     ),
     "revocations": ("agent_index INTEGER PRIMARY KEY", "agent_index FROM agents WHERE is_revoked"),
-    # The decided keys again, 64 to a row: a checksum in `decisions` could not prove that a key is absent.
-    "decision_bitmaps": (
-        "bucket INTEGER PRIMARY KEY, bitmap INTEGER",
-        "(agent_index << 32 | sequence) >> 6 AS bucket, sum(1 << (sequence & 63)) AS bitmap "
-        "FROM decisions GROUP BY bucket",
-    ),
 }
-_MIGRATION = "".join(
+_FORMAT_2_CHANGES = "".join(
     f"CREATE TABLE {name} ({columns}); INSERT INTO {name} SELECT {query};"
     for name, (columns, query) in _REDUNDANT_TABLES.items()
 )
 _FORMAT_1_VIEWS = "".join(
     f"CREATE TEMP VIEW {name} AS SELECT {query};" for name, (_, query) in _REDUNDANT_TABLES.items()
+)
+
+# Format 4 replaces the B-trees of decisions, of which each round changed a page for nearly every row. Its
+# tables are those of `record_table`.
+_RECORD_TABLES = (
+    "admin_entries",
+    "partitions",
+    "partition_summary",
+    "decision_pages",
+    "sequence_ranges",
+    "pinned_versions",
+    "pinned_rounds",
+    "snapshot",
+)
+_FORMAT_4_CHANGES = "DROP TABLE IF EXISTS decisions; DROP TABLE IF EXISTS decision_bitmaps;" + "".join(
+    f"CREATE TABLE {name} (id INTEGER PRIMARY KEY, data BLOB NOT NULL);" for name in _RECORD_TABLES
 )
 
 
@@ -78,8 +91,8 @@ def _read_file_format_version(path: Path) -> int:
     return 0
 
 
-def needs_migration(path: Path) -> bool:
-    """Return whether a writer would derive new tables from the archive's rows."""
+def lacks_checksums(path: Path) -> bool:
+    """Return whether a writer would derive the checksums from the archive's rows."""
     return _read_file_format_version(path) == 1
 
 
@@ -112,8 +125,12 @@ def _read_format_version(connection: sqlite3.Connection) -> int:
     return format_version
 
 
-def open_database(path: Path, read_only: bool) -> sqlite3.Connection:
-    """Return a connection in autocommit mode. A writer creates or migrates the schema, atomically."""
+def open_database(path: Path, read_only: bool) -> tuple[sqlite3.Connection, int]:
+    """Return a connection in autocommit mode, and the format that the file had.
+
+    A writer of an earlier format is in a transaction that has changed the schema. The caller fills the new
+    tables and commits, so an interrupted migration changes nothing.
+    """
     connection = _connect(path, read_only)
     try:
         connection.create_function("crc32", 1, zlib.crc32, deterministic=True)
@@ -126,15 +143,16 @@ def open_database(path: Path, read_only: bool) -> sqlite3.Connection:
             connection.execute("PRAGMA journal_mode = WAL")
             connection.execute("PRAGMA synchronous = FULL")  # in WAL mode, NORMAL does not sync each commit
             connection.execute("PRAGMA journal_size_limit = 67108864")
+            connection.execute("PRAGMA secure_delete = OFF")  # otherwise pruning writes each page again
         if read_only and format_version == 1:
             connection.executescript(_FORMAT_1_VIEWS)
         elif not read_only and format_version < ARCHIVE_FORMAT_VERSION:
-            changes = "".join([_FORMAT_1_SCHEMA, _MIGRATION][format_version:])
+            changes = "".join([_FORMAT_1_SCHEMA, _FORMAT_2_CHANGES, "", _FORMAT_4_CHANGES][format_version:])
             connection.executescript(
                 f"BEGIN IMMEDIATE; {changes} PRAGMA user_version = {ARCHIVE_FORMAT_VERSION}; "
-                f"PRAGMA application_id = {ARCHIVE_FORMAT_VERSION}; COMMIT;"
+                f"PRAGMA application_id = {ARCHIVE_FORMAT_VERSION};"
             )
     except BaseException:
         connection.close()
         raise
-    return connection
+    return connection, format_version

@@ -8,21 +8,14 @@ import sqlite3
 from pathlib import Path
 
 from fleetgrad.coordinator.entries import Entry, Genesis, Rollback, decode_entry
-from fleetgrad.coordinator.rollback import RESTORE_REASON
 from fleetgrad.errors import FleetgradError
 from fleetgrad.storage.archive import Archive
 
 _READ_ERRORS = (FleetgradError, sqlite3.Error, ValueError, TypeError)
 
 
-def is_restore_entry(entry: Entry) -> bool:
-    """An operator's rollback can have the reason of a restore, but not its version number."""
-    body, version = entry.body, int(entry.unix_time * 1000)
-    return isinstance(body, Rollback) and body.reason == RESTORE_REASON and body.step.version == version
-
-
 def _begins_cluster(entry: Entry) -> bool:
-    return is_restore_entry(entry) or isinstance(entry.body, Genesis)
+    return entry.is_restore or isinstance(entry.body, Genesis)
 
 
 def read_cluster_id(archive_path: Path) -> str:
@@ -32,7 +25,9 @@ def read_cluster_id(archive_path: Path) -> str:
         contextlib.closing(Archive(archive_path, read_only=True)) as archive,
     ):
         if archive.head_index:
-            return next(filter(_begins_cluster, archive.iterate_admin_entries())).commit_id.hex()
+            return next(
+                filter(_begins_cluster, archive.iterate_admin_entries(Genesis, Rollback))
+            ).commit_id.hex()
     return ""
 
 

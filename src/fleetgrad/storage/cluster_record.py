@@ -17,7 +17,7 @@ class ClusterRecord(msgspec.Struct, frozen=True):
     replicas: tuple[ReplicaEndpoints, ...]
     replica_authority_pem: str
     earlier_public_keys: tuple[bytes, ...] = ()
-    """The server keys that restores have replaced. Receipts of this history may still have their prefixes."""
+    """The server keys that restores have replaced."""
 
 
 def write_cluster_record(archive: Archive, record: ClusterRecord) -> None:

@@ -40,7 +40,7 @@ async def find_etcd_binary(listen_host: str = "localhost") -> Path:
         )
     if not prefix.exists():
         try:
-            await _install_etcd(prefix)
+            await install_conda_package(_PACKAGE_SPECIFICATION, prefix)
         except Exception as error:  # py-rattler's exceptions have no common base class.
             raise FleetgradError(
                 f"etcd is not on PATH, and installing it from conda-forge into {prefix} failed: {error}. "
@@ -65,7 +65,8 @@ def read_minor_version(executable: Path) -> int:
     return int(match[1])
 
 
-async def _install_etcd(prefix: Path) -> None:
+async def install_conda_package(specification: str, prefix: Path) -> None:
+    """Install a package of conda-forge into `prefix`, unless that exists."""
     import rattler
 
     prefix.parent.mkdir(parents=True, exist_ok=True)
@@ -73,11 +74,11 @@ async def _install_etcd(prefix: Path) -> None:
         fcntl.flock(lock_file, fcntl.LOCK_EX)
         if prefix.exists():
             return
-        logger.info("installing etcd from conda-forge into %s", prefix)
+        logger.info("installing %s from conda-forge into %s", specification, prefix)
         staging_prefix = prefix.with_suffix(".partial")
         shutil.rmtree(staging_prefix, ignore_errors=True)
         records = await rattler.solve(
-            ["conda-forge"], [_PACKAGE_SPECIFICATION], virtual_packages=rattler.VirtualPackage.detect()
+            ["conda-forge"], [specification], virtual_packages=rattler.VirtualPackage.detect()
         )
         await rattler.install(records, staging_prefix, show_progress=False)
         staging_prefix.rename(prefix)

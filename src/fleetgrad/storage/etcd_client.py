@@ -54,6 +54,7 @@ class ResponseHeader(msgspec.Struct):
     member_id: int = 0
     revision: int = 0
     raft_term: int = 0
+    cluster_id: int = 0
 
 
 class RangeResponse(msgspec.Struct):
@@ -90,6 +91,16 @@ class MemberRecord(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", 
 
 class _MembersResponse(msgspec.Struct):
     members: list[MemberRecord]
+
+
+class _AddedMemberResponse(msgspec.Struct):
+    header: ResponseHeader
+    member: MemberRecord
+
+
+class MemberIdentity(NamedTuple):
+    member_id: int
+    cluster_id: int
 
 
 class _Alarm(msgspec.Struct, rename={"member_id": "memberID"}):
@@ -210,8 +221,9 @@ class EtcdClient:
 
         etcd does not resend a proposal that it forwarded to a dead leader, so further attempts start at a
         short interval. Earlier attempts keep running, so that a slow cluster still answers one of them.
-        Retries must not feed an overload (journal/cpu-starvation.md): the interval follows the recent
-        response times, and an unanswered attempt is repeated only if the member has lost its leader since.
+        Retries must not feed an overload (journal/decisions/cpu-starvation.md): the interval follows the
+        recent response times, and an unanswered attempt is repeated only if the member has lost its leader
+        since.
         """
         body = msgspec.json.encode(request)
         interval_seconds = max(_RETRY_INTERVAL_SECONDS, 3 * min(self._response_seconds))
@@ -310,10 +322,11 @@ class EtcdClient:
             await self._send_query("cluster/member/list", {}, _MembersResponse, REQUEST_TIMEOUT_SECONDS)
         ).members
 
-    async def add_learner(self, peer_url: str) -> list[MemberRecord]:
-        """Add a non-voting member, and return the new membership."""
+    async def add_learner(self, peer_url: str) -> MemberIdentity:
+        """Add a non-voting member."""
         request = {"peerURLs": [peer_url], "isLearner": True}
-        return (await self.call("cluster/member/add", request, _MembersResponse)).members
+        response = await self.call("cluster/member/add", request, _AddedMemberResponse)
+        return MemberIdentity(response.member.id, response.header.cluster_id)
 
     async def promote_learner(self, member_id: int) -> None:
         await self.call("cluster/member/promote", {"ID": str(member_id)}, dict)

@@ -1,4 +1,4 @@
-"""Reading the position of an etcd member from its write-ahead log (WAL), running or not.
+"""Reading the position of an etcd member from its write-ahead log (WAL), and creating a new member's.
 
 A segment is a sequence of frames followed by preallocated zeros. A frame is a little-endian 64-bit header
 and a protobuf `walpb.Record`, padded to a multiple of 8 bytes. The header's low 56 bits are the record's
@@ -19,14 +19,16 @@ from google.protobuf import message_factory
 from google.protobuf.descriptor_pb2 import FieldDescriptorProto, FileDescriptorProto
 from google.protobuf.message import DecodeError
 
+from fleetgrad.durability import create_directory_durably, sync_path
 from fleetgrad.storage.commit_log import REMOVAL_KEY_PREFIX, is_append_request
+from fleetgrad.storage.etcd_client import MemberIdentity
 
 SEGMENT_BYTES = 64_000_000
 DAMAGED_FILE_ERRNOS = (errno.EIO, errno.EBADMSG, errno.EUCLEAN)
 """How a read reports an unreadable sector or a failed checksum of the file system."""
 
 _HEADER_BYTES = 8
-_METADATA_TYPE, _ENTRY_TYPE, _STATE_TYPE, _SNAPSHOT_TYPE = 1, 2, 3, 5
+_METADATA_TYPE, _ENTRY_TYPE, _STATE_TYPE, _CHECKSUM_TYPE, _SNAPSHOT_TYPE = range(1, 6)
 
 
 def _define_message(name: str, *field_names: str) -> Any:
@@ -40,7 +42,7 @@ def _define_message(name: str, *field_names: str) -> Any:
 
 
 _Record = _define_message("Record", "type", "checksum", "data")
-_Metadata = _define_message("Metadata", "member_id")
+_Metadata = _define_message("Metadata", "member_id", "cluster_id")
 _Entry = _define_message("Entry", "type", "term", "index")
 _HardState = _define_message("HardState", "term", "vote", "commit_index")
 _Snapshot = _define_message("Snapshot", "index", "term")
@@ -57,6 +59,32 @@ class LogPosition(msgspec.Struct, frozen=True):
 
 class WalListingError(OSError):
     """The WAL's directory is damaged, or its permissions deny a listing."""
+
+
+def create_empty_wal(etcd_directory: Path, identity: MemberIdentity) -> None:
+    """Write the log with which a joining etcd begins, so that it starts as `identity` and asks no peer.
+
+    Otherwise it takes its ID from the first peer that answers, however outdated, and exits unless it resolves
+    the host of every member (journal/decisions/membership.md).
+    """
+    content, checksum = b"", 0
+    for record_type, data in (
+        (_CHECKSUM_TYPE, b""),
+        (_METADATA_TYPE, _Metadata(**identity._asdict()).SerializeToString()),
+        (_SNAPSHOT_TYPE, _Snapshot(index=0, term=0).SerializeToString()),
+    ):
+        checksum = google_crc32c.extend(checksum, data)
+        record = _Record(type=record_type, checksum=checksum, data=data or None).SerializeToString()
+        padding_bytes = -len(record) % 8
+        header = len(record) | ((0x80 | padding_bytes) << 56 if padding_bytes else 0)
+        content += header.to_bytes(_HEADER_BYTES, "little") + record + bytes(padding_bytes)
+    create_directory_durably(directory := etcd_directory / "member" / "wal")
+    with (directory / f"{0:016x}-{0:016x}.wal").open("xb") as segment:
+        os.posix_fallocate(segment.fileno(), 0, SEGMENT_BYTES)
+        segment.write(content)
+        segment.flush()
+        os.fsync(segment.fileno())
+    sync_path(directory)
 
 
 def _update_descriptors(descriptors: dict[Path, int], paths: Sequence[Path]) -> None:
@@ -93,6 +121,8 @@ class WalReader:
         self._descriptors: dict[Path, int] = {}
         """Of the last two segments. While a file is open, no copy can reuse its inode number."""
         weakref.finalize(self, _update_descriptors, self._descriptors, ())
+        self.segment_inodes: dict[str, int] = {}
+        """Of those segments, by name."""
         self.has_replaced_segment = False
         """A running etcd then writes to a file that is no longer in its directory."""
 
@@ -108,6 +138,7 @@ class WalReader:
         if not segments:
             return None
         _update_descriptors(self._descriptors, segments)
+        self.segment_inodes = {path.name: os.fstat(self._descriptors[path]).st_ino for path in segments}
         self._compare_inodes()
         if self.has_replaced_segment:
             raise OSError(f"a segment in {self._directory} was replaced")

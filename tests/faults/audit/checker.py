@@ -21,6 +21,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from msgspec import msgpack
+from nacl.secret import Aead
 
 CLOCK_SKEW_SECONDS = 0.01
 APPLIED, FILTERED, SUPERSEDED, CONFLICT, REVOKED, PENDING = 1, 3, 4, 5, 7, 16
@@ -83,6 +84,13 @@ class Slots:
     def __init__(self, server_key):
         self.server_key, self.windows, self.first_open_round = server_key, [], 0
 
+    def unwrap_secret(self, wrapped_secrets):
+        """A cluster that release 0.8.0 created draws its slots by a secret of their own."""
+        wrapper_key = hashlib.blake2b(
+            key=self.server_key, person=b"fleetgrad-secret", digest_size=32
+        ).digest()
+        [(_, self.server_key)] = msgpack.decode(Aead(wrapper_key).decrypt(wrapped_secrets))["slot_secrets"]
+
     def add_window(self, round_count):
         first_round = self.windows[-1].stop if self.windows else 0
         self.windows.append(range(first_round, first_round + round_count))
@@ -118,7 +126,7 @@ class Audit(Findings):
         majority_length = sorted(map(len, archives), reverse=True)[len(archives) // 2]
         parent_hash = bytes(32)
         for expected_index, data in enumerate(log[:majority_length], start=1):
-            index, stated_hash, _, _, (kind, *fields) = msgpack.decode(data[1:])
+            index, stated_hash, _, _, (kind, *fields) = msgpack.decode(data[1:])[:5]
             self.check_promise("total_order", (index, stated_hash) == (expected_index, parent_hash), index)
             parent_hash = hashlib.blake2b(data, digest_size=32).digest()
             self.counts[kind] += 1
@@ -133,6 +141,8 @@ class Audit(Findings):
                     max(ideal_rounds, config["min_window_rounds"]), config["max_window_rounds"]
                 )
                 self.slots.add_window(rest[0] if rest and rest[0] else usual_rounds)
+                if len(rest) > 7 and rest[7]:
+                    self.slots.unwrap_secret(rest[7][4])
             case "reconfiguration", [config, *_]:
                 self.config = config
             case "quarantine", [agent_indexes, False, *_]:
@@ -147,7 +157,7 @@ class Audit(Findings):
                 self.revoked_names.update(self.names[index] for index in agent_indexes)
             case "pause", [reason, *rest]:
                 self.replay_pause(reason, rest[0] if rest else None)
-            case "rollback", [source_version, step, *_]:
+            case "rollback" | "restore", [source_version, step, *_]:
                 source_digest = self.policy_digests.setdefault(source_version, step[2].hex())
                 self.check_promise("rollback_restores", step[2].hex() == source_digest, step[0])
                 self.add_version(step)

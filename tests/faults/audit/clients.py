@@ -1,7 +1,9 @@
 """The audit's clients, beside `fleetgrad fleet`. Usage: python -m tests.faults.audit.clients --help"""
 
+import contextlib
 import json
 import shlex
+import socket
 import subprocess
 import sys
 import time
@@ -16,7 +18,10 @@ from fleetgrad.agent.controller import Agent
 from fleetgrad.agent.identity import read_identity
 from fleetgrad.agent.store import FileStore
 from fleetgrad.agent.transports import UdpTransport
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.simulation.history.events import FORMAT_VERSION, ClientHeader
 from fleetgrad.simulation.history.recorder import EventListener
+from fleetgrad.storage.archive import Archive
 from tests.faults.audit.permissions import DEVICE_LEASE_SECONDS
 
 DEVICE_TIME_SCALE = 360
@@ -38,7 +43,7 @@ def run_devices(provisioning_directory: Path, state_directory: Path, history_dir
     """Run agents with stored state until the process is killed. The history must outlast a power loss."""
     history_directory.mkdir(parents=True, exist_ok=True)
     history_file = (history_directory / f"devices-{time.time_ns()}.jsonl").open("xb", buffering=0)
-    history_file.write(b"{}\n")
+    history_file.write(msgspec.json.encode(ClientHeader(FORMAT_VERSION, socket.gethostname())) + b"\n")
     listener = EventListener(lambda event: history_file.write(msgspec.json.encode(event) + b"\n"), time.time)
 
     def get_time():
@@ -76,6 +81,16 @@ def run_commands(schedule_name: str, cluster_directory: Path, output_path: Path)
             program = [sys.executable, "-m", "fleetgrad", *arguments, "--directory", cluster_directory]
             exit_code = subprocess.run(program, check=False).returncode
             print(json.dumps([start_time, time.time(), arguments, exit_code]), file=output_file)
+
+
+@application.command()
+def export_logs(cluster_directory: Path, output_directory: Path):
+    """Write each replica's whole log, with the rounds that it has pruned, as an archive for the checkers."""
+    output_directory.mkdir()
+    for replica in AdminClient(cluster_directory).replicas:
+        with contextlib.closing(Archive(output_directory / f"{replica.name}.sqlite")) as archive:
+            for page in AdminClient(cluster_directory, replica_name=replica.name).iterate_entry_pages():
+                archive.append_entries(page)
 
 
 if __name__ == "__main__":

@@ -63,16 +63,18 @@ def audit_permissions(events, commands, rollout_key):
                 if name in acting_names:
                     is_leased = time < expiry_times[name] + POLL_SECONDS
                     findings.check_promise("permission_leased", is_leased, name, time)
-            case "permission", [True]:
+            case "permission", [True, *_]:
                 acting_names.add(name)
                 findings.check_promise("permission_leased", time < expiry_times[name], name, time)
-            case "permission", [False] if name in acting_names:
+            case "permission", [False, *_] if name in acting_names:
                 acting_names.remove(name)
                 is_stopped = expiry_times[name] == -math.inf
                 findings.counts["stops" if is_stopped else "expiries and restarts"] += 1
-            case "refusal", [_, reason] if reason == REVOKED_REFUSAL:
+            case "refusal", [_, reason, *_] if reason == REVOKED_REFUSAL:
                 stop_times[name], expiry_times[name] = math.inf, -math.inf
-            case "reply", [counter, _, _, _, bool(may_act)]:
+            case "refusal", [_, _, True]:  # a stop from a replica without a quorum
+                stop_times[name], expiry_times[name] = max(stop_times[name], time), -math.inf
+            case ("reply", [counter, _, _, _, bool(may_act), *_]) | ("poll", [counter, may_act, *_]):
                 send_time, rank = send_times[name, counter], compute_rollout_rank(rollout_key, name)
                 is_possible = may_act in list_possible_permissions(commands, name, rank, send_time, time)
                 findings.check_promise("permission_committed", is_possible, name, send_time, may_act)
@@ -93,4 +95,4 @@ if __name__ == "__main__":
         read_rollout_key(read_entries(sys.argv[2])),
     )
     print(json.dumps(report))
-    sys.exit(bool(report["violation_counts"]))
+    sys.exit(bool(report["violation_counts"]) or not report["checked_counts"])

@@ -2,6 +2,7 @@
 
 import copy
 import json
+from collections import Counter
 
 import msgspec
 import pytest
@@ -99,7 +100,7 @@ def test_seeded_manifest_is_found(recording, promise, change_records):
 
 
 def test_gateway_that_ignores_slots_is_found(monkeypatch):
-    monkeypatch.setattr(SlotAssigner, "has_slot", lambda *_: True)
+    monkeypatch.setattr(SlotAssigner, "has_slots", lambda _, agent_indexes, span: agent_indexes >= 0)
     events, log = record_history(5)  # its windows have two rounds
     report = audit_history(SERVER_PRIVATE_KEY, events, [log])
     assert list(report["violation_counts"]) == ["one_row_per_window"]
@@ -153,6 +154,15 @@ def test_seeded_permission_is_found(command, exit_code, later_events, expected):
     events = [*create_fetch_events(0, True), ["permission", 1, "device-1", True], *later_events]
     report = audit_permissions(events, [[5, 6, command.split(), exit_code]], b"")
     assert list(report["violation_counts"]) == expected
+
+
+def test_permission_checker_reads_every_reply_and_poll_of_a_recorded_history():
+    events, _ = record_history(0)
+    kind_counts = Counter(kind for kind, *_ in events)
+    report = audit_permissions(events, [], b"")
+    assert kind_counts["poll"] and not report["violation_counts"]
+    assert report["checked_counts"]["permission_committed"] == kind_counts["reply"] + kind_counts["poll"]
+    assert report["checked_counts"]["permission_leased"]
 
 
 def test_rollout_rank_selects_the_devices_that_act():

@@ -208,12 +208,11 @@ def corrupt_disk(pattern: str, injector: Injector) -> None:
 
 
 def _corrupt_decisions(archive_path: Path) -> None:
-    """Flip one bit in each recent key of the index of decisions. The file's structure stays valid."""
+    """Change one byte of each recent entry, which holds the decisions. The file's structure stays valid."""
     with contextlib.closing(sqlite3.connect(archive_path)) as connection, connection:
-        connection.execute(
-            "UPDATE OR IGNORE decisions SET sequence = sequence | 1 << 20 "
-            "WHERE entry_index > (SELECT max(entry_index) - 4 FROM decisions)"
-        )
+        statement = "SELECT data, entry_index FROM entries ORDER BY entry_index DESC LIMIT 4"
+        rows = [(data[:-1] + bytes([data[-1] ^ 1]), index) for data, index in connection.execute(statement)]
+        connection.executemany("UPDATE entries SET data = ? WHERE entry_index = ?", rows)
 
 
 def corrupt_archive_rows(injector: Injector) -> None:

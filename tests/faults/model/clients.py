@@ -59,6 +59,7 @@ class HonestClient(_Client):
     def start_agent(self, has_disk: bool, has_icmp_errors: bool) -> None:
         """Start with no saved state. Without a disk, every restart does so."""
         self.store, self._has_disk = _MemoryStore(), has_disk
+        self._boot_store = _MemoryStore()
         self.clock_error_seconds = 0.0
         self._has_icmp_errors = has_icmp_errors
         self.restart_agent()
@@ -70,6 +71,7 @@ class HonestClient(_Client):
             self.identity,
             world.now,
             store=self.store if self._has_disk else None,
+            boot_store=self._boot_store,
             listener=self._listener,
             rng=rng,
             lease_seconds=world.lease_seconds,

@@ -8,9 +8,10 @@ from typing import Any, cast
 import numpy as np
 
 from fleetgrad.coordinator import commit
+from fleetgrad.coordinator.batches import Exchanges, Send
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import EntryBody, Round
-from fleetgrad.coordinator.gateway import Exchange, Gateway, Send
+from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.coordinator.state import State, create_entry
@@ -88,13 +89,13 @@ class ModelReplica:
         if batch := self._gateway.take_unconfirmed():
             self._world.call_soon(partial(self._confirm_head, self._gateway, batch))
 
-    def _confirm_head(self, gateway: Gateway, batch: list[Exchange]) -> None:
+    def _confirm_head(self, gateway: Gateway, batch: Exchanges) -> None:
         if self.has_quorum:
             self._world.call_soon(partial(self._answer_batch, gateway, batch, len(self._log)))
         elif gateway is self._gateway:
             gateway.refuse_exchanges(batch + gateway.take_waiting(), RefusalReason.NO_QUORUM)
 
-    def _answer_batch(self, gateway: Gateway, batch: list[Exchange], head_index: int) -> None:
+    def _answer_batch(self, gateway: Gateway, batch: Exchanges, head_index: int) -> None:
         if gateway is not self._gateway:
             return
         self.update_archive(head_index)

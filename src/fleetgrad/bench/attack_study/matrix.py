@@ -76,10 +76,15 @@ class Run(NamedTuple):
     def learner_alone_pair(self) -> "Run":
         return self.honest_pair._replace(attack=LEARNER_ALONE)
 
+    @property
+    def oracle_pair(self) -> "Run | None":
+        variant = VARIANTS[self.variant].oracle_variant
+        return Run(variant, HONEST, self.seed) if variant else None
+
     def load_scenario(self, path: Path, overrides: Sequence[str]) -> Scenario:
         variant = VARIANTS[self.variant]
         selection = _UNATTACKED_OVERRIDES.get(self.attack, (f"fleet.attack={self.attack}",))
-        path = path.with_stem(variant.scenario_name or path.stem)
+        path = path.parent / f"{variant.scenario_name or path.stem}{path.suffix}"
         return load_scenario(
             path, [_NO_ATTACK_OPTIONS, *overrides, *variant.overrides, f"seed={self.seed}", *selection]
         )
@@ -126,4 +131,5 @@ def list_runs(variants: Sequence[str], attacks: Sequence[str], seeds: Sequence[i
             ]
     runs += [run.honest_pair for run in runs]
     runs += [run.learner_alone_pair for run in runs if VARIANTS[run.honest_pair.variant].runs_learner_alone]
+    runs += [run.oracle_pair for run in runs if run.oracle_pair]
     return sorted(dict.fromkeys(runs), key=_get_priority)

@@ -14,6 +14,7 @@ from fleetgrad.simulation.report import Report
 
 TARGET_FRACTION = 0.9
 _FIRST_CHECKED_HOUR = 1.0
+_WARM_UP_HOURS = 0.25
 
 
 class CaseResult(msgspec.Struct):
@@ -28,6 +29,8 @@ class CaseResult(msgspec.Struct):
     """The final return minus the thermostat's. Every other gain is a share of the honest pair's."""
     retained_gains: list[float]
     """Against `Run.honest_pair`."""
+    oracle_shares: list[float]
+    """Against `Run.oracle_pair`, where there is one."""
     retained_gains_over_precooling: list[float]
     relative_gains: list[float]
     """Against the honest run of `Variant.reference_variant` with the same seed, where there is one."""
@@ -43,6 +46,10 @@ class CaseResult(msgspec.Struct):
     """The same, against the honest pair at the same time instead of at its end."""
     min_gain_over_version_0: float
     """The lowest gain of any evaluated version and seed, minus that of version 0. At most 0."""
+    min_return_over_version_0_from_minute_15: float | None
+    min_return_over_version_0_from_hour_1: float | None
+    """The lowest return of any evaluated version and seed from that time on, minus that of version 0."""
+    committed_round_fraction: float
     honest_refusal_rate: float
     adversary_refusal_rate: float | None
     paused_round_count: float
@@ -109,6 +116,16 @@ def _list_late_retained_gains(report: Report, honest: Report) -> list[float]:
     ]
 
 
+def _find_min_return_over_version_0(reports: list[Report], first_hour: float) -> float | None:
+    differences = (
+        point.mean_return - report.curve[0].mean_return
+        for report in reports
+        for point in report.curve
+        if point.hours >= first_hour
+    )
+    return min(differences, default=None)
+
+
 def _compare_with_unfiltered(runs: list[Run], files: Mapping[Run, RunFile]) -> dict[str, float]:
     variant = VARIANTS[runs[0].variant].unfiltered_variant
     paired_runs = [run for run in runs if Run(variant, HONEST, run.seed) in files]
@@ -141,6 +158,11 @@ def _summarize_case(runs: list[Run], files: Mapping[Run, RunFile]) -> CaseResult
         final_returns=[report.final_return for report in attacked],
         gains=[report.final_return - report.thermostat_return for report in attacked],
         retained_gains=[compute_gain(report.final_return, pair) for report, pair in pairs],
+        oracle_shares=[
+            compute_gain(files[run].report.final_return, files[oracle].report)
+            for run in runs
+            if (oracle := run.oracle_pair) and oracle in files
+        ],
         retained_gains_over_precooling=[
             compute_gain(report.final_return, pair, "precooling")
             for report, pair in pairs
@@ -171,6 +193,9 @@ def _summarize_case(runs: list[Run], files: Mapping[Run, RunFile]) -> CaseResult
             for report, pair in pairs
             for point in report.curve
         ),
+        min_return_over_version_0_from_minute_15=_find_min_return_over_version_0(attacked, _WARM_UP_HOURS),
+        min_return_over_version_0_from_hour_1=_find_min_return_over_version_0(attacked, _FIRST_CHECKED_HOUR),
+        committed_round_fraction=fmean(report.committed_round_fraction for report in attacked),
         honest_refusal_rate=refusal_rates.pop("honest"),
         adversary_refusal_rate=refusal_rates.pop("adversary", None),
         paused_round_count=fmean(sum(report.paused_rounds.values()) for report in attacked),

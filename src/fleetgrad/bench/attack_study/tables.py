@@ -86,6 +86,23 @@ def _describe_worst_attacks(results: list[CaseResult]) -> dict[str, str]:
     }
 
 
+def _describe_wrong_simulator(result: CaseResult) -> dict[str, str]:
+    return {
+        "Variant": result.variant,
+        "Attack": result.attack,
+        "Gain": _format_range(result.gains),
+        "Oracle share": _format_range(result.oracle_shares),
+        "Retained gain": _format_range(result.retained_gains),
+        "Lowest gain over version 0 from minute 15": _format_optional(
+            result.min_return_over_version_0_from_minute_15
+        ),
+        "From hour 1": _format_optional(result.min_return_over_version_0_from_hour_1),
+        "Rollbacks": str(sum(result.rollback_counts)),
+        "Honest refused": f"{result.honest_refusal_rate:.2%}",
+        "Committed rounds": f"{result.committed_round_fraction:.1%}",
+    }
+
+
 def _describe_case(result: CaseResult) -> dict[str, str]:
     hours = [value for value in result.hours_to_target if value is not None]
     return {
@@ -130,6 +147,7 @@ def _format_setting(name: str, results: list[CaseResult]) -> str:
             _describe_unattacked(case, cases) for cases in variants for case in cases if case.attack == HONEST
         ],
         "Worst over the attacks and seeds": [_describe_worst_attacks(cases) for cases in attacked if cases],
+        "With a wrong simulator": [_describe_wrong_simulator(case) for case in ranked if case.oracle_shares],
         "Every case, worst first": [_describe_case(case) for case in ranked],
     }
     return f"# {name}\n" + "".join(

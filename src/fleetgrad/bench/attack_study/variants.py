@@ -30,6 +30,8 @@ class Variant:
     reference_variant: str = DEFAULT_VARIANT
     """The variant that this one changes, whose honest run it is compared with. Empty if there is none."""
     runs_learner_alone: bool = False
+    oracle_variant: str = ""
+    """If the simulator is wrong: the variant that has the same fleet and a right simulator."""
 
 
 _ALL_ATTACKS = tuple(name for name in ATTACKS if name != HONEST)
@@ -159,6 +161,50 @@ _HOME_VARIANTS = {
     )
     for name, changes in {"homes": [], "homes_july": [_JULY], "homes_24_hours": [FULL_DAY]}.items()
 }
+_WRONG_SIMULATOR_ATTACKS = (
+    "false_conflict",
+    "graded_descent",
+    "hidden_dissent",
+    "imitation",
+    "member_selection",
+    "veto",
+    WORST_ATTACK,
+    *(name for name in ATTACKS if name.startswith("calibration_")),
+)
+
+
+def _create_wrong_simulator(scenario_name: str, oracle_variant: str, *overrides: str) -> Variant:
+    return Variant(
+        overrides,
+        _WRONG_SIMULATOR_ATTACKS,
+        scenario_name=scenario_name,
+        reference_variant=oracle_variant,
+        oracle_variant=oracle_variant,
+    )
+
+
+_WRONG_SIMULATORS = {
+    name + suffix: _create_wrong_simulator(name, "year" + suffix, *changes)
+    for suffix, changes in {"": [], "_july": [_JULY]}.items()
+    for name in ("fabric", "equipment", "programme")
+}
+_ORACLE_OVERRIDES = {
+    **dict.fromkeys(
+        ("delayed_valve", "dosing", "heater", "irrigation", "leaking_battery", "reversed_dosing"),
+        "environment.options.is_oracle=true",
+    ),
+    **dict.fromkeys(("freezer", "reversed_mixer", "volatile_mixer"), "environment.options.is_oracle=true"),
+    "charger": "environment.simulator.ranges.departure_hour=[12, 15]",
+    "crane": "environment.simulator.ranges.swing=[1, 1]",
+}
+"""For each task whose simulator is wrong, the override that makes it right."""
+_MISSING_EFFECT_ORACLES = {
+    f"{name}_oracle": Variant((override,), scenario_name=f"wrong_simulator/{name}", reference_variant="")
+    for name, override in _ORACLE_OVERRIDES.items()
+}
+_WRONG_SIMULATORS |= {
+    name: _create_wrong_simulator(f"wrong_simulator/{name}", f"{name}_oracle") for name in _ORACLE_OVERRIDES
+}
 VARIANTS = {
     LONG_VARIANT: Variant((FULL_DAY,), _STRONGEST_ATTACKS, 1, 1, runs_learner_alone=True),
     "spare_identities": Variant(_SPARE_IDENTITIES, ("time_slicing",), 1, 0),
@@ -204,6 +250,8 @@ VARIANTS = {
     ),
     **_YEAR_VARIANTS,
     **_HOME_VARIANTS,
+    **_WRONG_SIMULATORS,
+    **_MISSING_EFFECT_ORACLES,
     "fedpg_br": Variant(_FEDPG_BR, (HONEST, "alie", "mixed", WORST_ATTACK), honest_seed_count=0),
     "first_rounds": Variant(_FIRST_ROUNDS),
     "first_rounds_no_corrective_steps": Variant((*_FIRST_ROUNDS, "learning.corrective_steps=0")),
@@ -217,5 +265,6 @@ VARIANT_SETS = {
         *_HOME_VARIANTS,
         *_OTHER_TASKS,
         *(f"{name}_no_ranges" for name in _OTHER_TASKS),
-    )
+    ),
+    "wrong_simulators": tuple(_WRONG_SIMULATORS),
 }

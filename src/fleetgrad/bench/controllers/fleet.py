@@ -84,7 +84,9 @@ class SmallFleet:
         )
         log = self.logs[identity.name] = AgentLog()
         directory = self._state_directory / identity.name
-        return AgentRuntime(identity, directory, self._basis, source, listener=log, **options)
+        return AgentRuntime(
+            identity, directory, self._basis, source, listener=log, runtime_directory=directory, **options
+        )
 
     def verify_logs(self) -> None:
         """Check every installed policy and acknowledgement against the committed log."""

@@ -51,7 +51,10 @@ def measure_footprint(provisioning_path: Path, episode_count: int) -> dict[str, 
                 actor.select_action(policy, rng.standard_normal(spec.observation_size))
             actor.record_reward(rng.standard_normal())
 
-    with tempfile.TemporaryDirectory() as directory, AgentRuntime(identity, Path(directory), basis):
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        AgentRuntime(identity, Path(directory), basis, runtime_directory=Path(directory)),
+    ):
         for version in range(_GRADIENT_COUNT):
             request = GradientRequest(Policy(version, coefficients), (0,), slot_round=0)
             with measure_time("total_per_gradient"):

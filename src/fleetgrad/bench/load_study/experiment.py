@@ -16,12 +16,13 @@ from fleetgrad.bench.load_study.utilization import Utilization, sample_runnable_
 from fleetgrad.config.scenario import Scenario, create_scenario
 from fleetgrad.coordinator.entries import Entry, Round, decode_entry
 from fleetgrad.coordinator.manifest import decode_manifest
-from fleetgrad.coordinator.rounds import MAX_ROWS_PER_ROUND
+from fleetgrad.coordinator.selection import MAX_ROWS_PER_ROUND
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.simulation.live import create_provisioning
+from fleetgrad.simulation.shard import format_member_name
 from fleetgrad.simulation.workers import WorkerPool
 
 _RATE_PER_GENERATOR = 4000
@@ -32,7 +33,7 @@ _MIN_WARM_UP_SECONDS = 10.0
 
 @dataclass(frozen=True)
 class DecidedRound:
-    """A round that closed after the warm-up and was acknowledged before the load ended."""
+    """A round that closed after the warm-up and before the load ended."""
 
     close_unix_time: float
     entry_unix_time: float
@@ -44,7 +45,7 @@ class DecidedRound:
 class Measurement:
     rounds: list[DecidedRound]
     seconds: float
-    """From the close of the round before the first to the close of the last."""
+    """From the close before the first round to that of the last, or longer if the next one is overdue."""
     cpu_seconds_by_process: dict[str, float]
     """Over the whole load, summed over replicas."""
     utilization: Utilization
@@ -54,12 +55,24 @@ def create_load_scenario(submissions_per_round: int, window_rounds: int, round_s
     """The default policy and learner, with as many agents as fill every round's slots."""
     settings = {
         "coordinator.round_seconds": round_seconds,
+        # The sample size then exceeds the load, so that every slot counts.
+        "coordinator.target_round_size": math.ceil(submissions_per_round / 8),
         "coordinator.min_window_rounds": window_rounds,
         "coordinator.max_window_rounds": window_rounds,
         "fleet.enrolled_count": submissions_per_round * window_rounds,
         "fleet.online_count": submissions_per_round * window_rounds,
     }
     return create_scenario(settings)
+
+
+class _BusyProcess:
+    def __init__(self) -> None:
+        os.setsid()  # Linux's autogroup would otherwise give all of them the share of one process
+
+    def spin_for(self, seconds: float) -> None:
+        end_time = time.monotonic() + seconds
+        while time.monotonic() < end_time:
+            pass
 
 
 def _format_taskset(cores: Sequence[int]) -> list[str]:
@@ -95,9 +108,14 @@ def _read_round_entries(client: AdminClient) -> list[Entry]:
     return [entry for entry in map(decode_entry, client.read_entries()) if isinstance(entry.body, Round)]
 
 
-def _match_rounds(entries: list[Entry], acknowledgements: list[Acknowledgement]) -> list[DecidedRound]:
-    """Give each round its acknowledgements. Raises FleetgradError unless the log confirms every one."""
-    unmatched = {(item.member_index + 1, item.sequence): item for item in acknowledgements}
+def _match_rounds(
+    entries: list[Entry], acknowledgements: list[Acknowledgement], agent_indexes: Sequence[int]
+) -> list[DecidedRound]:
+    """Give each round its acknowledgements. Raises FleetgradError unless the log confirms every one.
+
+    `agent_indexes` has that of each member, since a large enrolment does not keep the members' order.
+    """
+    unmatched = {(agent_indexes[item.member_index], item.sequence): item for item in acknowledgements}
     rounds = []
     for previous_entry, entry in pairwise(entries):
         assert isinstance(entry.body, Round)
@@ -142,10 +160,13 @@ def measure_load(
     shares_cores: bool,
     loaded_replica_count: int | None = None,
     min_generator_count: int = 1,
+    allows_pauses: bool = False,
+    has_busy_processes: bool = False,
 ) -> Measurement:
     """Give the cluster `core_count` cores, shared or divided among the replicas, and the load the rest.
 
     Only the first `loaded_replica_count` replicas get requests. The default is all.
+    Unless `allows_pauses` is set, a paused round raises FleetgradError.
     """
     cores, round_seconds = sorted(os.sched_getaffinity(0)), scenario.coordinator.round_seconds
     if len(cores) < core_count:
@@ -175,7 +196,11 @@ def measure_load(
         argument_lists = [
             (scenario, provisioning, member_indexes[i::generator_count]) for i in range(generator_count)
         ]
-        with WorkerPool(LoadGenerator, argument_lists) as pool:
+        busy_cores = [[core] for core in cores[:core_count] if has_busy_processes]
+        with (
+            WorkerPool(LoadGenerator, argument_lists) as pool,
+            WorkerPool(_BusyProcess, [()] * len(busy_cores), busy_cores) as busy_pool,
+        ):
             client.enrol_devices(provisioning.create_devices(member_indexes, ["load"] * len(member_indexes)))
             generators = [psutil.Process(pid) for pid in pool.wait_until_started()]
             for generator in generators:
@@ -190,6 +215,7 @@ def measure_load(
             first_time = time.time() + start_delay + (warm_up_rounds - 1) * round_seconds
             last_time = first_time + (round_count + 1) * round_seconds
             cpu_seconds_before = sum_cpu_seconds(cluster)
+            busy_pool.start_call("spin_for", start_delay + seconds)
             pool.start_call("run", time.monotonic() + start_delay, seconds, rate / generator_count)
             busy_core_count, gateway_share, generator_share = _sample_processes(
                 cluster, generators, first_time + round_seconds, last_time
@@ -198,11 +224,15 @@ def measure_load(
             cpu_seconds = {
                 kind: total - cpu_seconds_before[kind] for kind, total in sum_cpu_seconds(cluster).items()
             }
-        rounds = _match_rounds(_read_round_entries(client), acknowledgements)
+        records = client.find_devices(names := list(map(format_member_name, member_indexes)))
+        agent_indexes = [records[name].agent_index for name in names]
+        rounds = _match_rounds(_read_round_entries(client), acknowledgements, agent_indexes)
     rounds = [item for item in rounds if first_time <= item.close_unix_time <= last_time]
-    require_committed_versions([item.body for item in rounds[1:]])
+    require_committed_versions([item.body for item in rounds[1:] if item.body.step or not allows_pauses])
     learner_seconds = sum(item.entry_unix_time - item.close_unix_time for item in rounds[:-1])
-    rounds, seconds = rounds[1:], rounds[-1].close_unix_time - rounds[0].close_unix_time
+    # A round that is still open when the load ends has taken time too.
+    end_time = max(rounds[-1].close_unix_time, last_time - round_seconds)
+    rounds, seconds = rounds[1:], end_time - rounds[0].close_unix_time
     utilization = Utilization(
         cores=busy_core_count / core_count,
         learner=learner_seconds / seconds,

@@ -7,7 +7,7 @@ import time
 from collections import deque
 from dataclasses import dataclass
 from functools import partial
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 import uvloop
@@ -16,16 +16,22 @@ from fleetgrad.agent.channel import Transmission
 from fleetgrad.agent.undelivered import Undelivered
 from fleetgrad.bench.load_study.gradients import PrecomputedTrainer
 from fleetgrad.config.scenario import Scenario
-from fleetgrad.policy.quantizer import encode_gradient
 from fleetgrad.protocol.codec import decode_reply, encode_request
 from fleetgrad.protocol.envelope import NONCE_SIZE, SessionKeys, compute_agent_id
-from fleetgrad.protocol.messages import OutcomeCode, Refusal, Request, Submission, get_active_block
+from fleetgrad.protocol.messages import (
+    EMPTY_COOKIE,
+    OutcomeCode,
+    Query,
+    Reply,
+    Request,
+    Submission,
+    get_active_block,
+)
 from fleetgrad.simulation.shard import Provisioning, format_member_name
 from fleetgrad.simulation.sockets import open_shared_transport
 
-_PAYLOAD_COUNT = 4096
-_COLLUSION_SHIFT = 1.5
 _TICK_SECONDS = 0.005
+_QUERIES_PER_TICK, _QUERY_INTERVAL_SECONDS, _QUERY_TIMEOUT_SECONDS = 10, 1.0, 60.0
 _BURST_FRACTION = 0.5
 """All of a round's requests are sent in this share of it."""
 _BUSY_AGENT_PERIOD = 100
@@ -47,29 +53,23 @@ class _Client:
     name: str
     agent_id: int
     keys: SessionKeys
-    payloads_by_version_parity: list[list[bytes]]
+    is_colluding: bool
     counter: int = 0
     sequence: int = 0
     submission: Submission | None = None
+    cookie: bytes = EMPTY_COOKIE
+    is_waiting: bool = False
+    """False while it is among the idle clients."""
 
 
 class LoadGenerator:
-    """Each agent has one submission in flight.
-
-    Honest payloads come in opposite pairs. Colluders send a shift of 1.5 deviations whose sign alternates
-    with the version. Neither accumulates into a drift that would trigger the automatic rollback.
-    """
+    """Each agent has one submission in flight."""
 
     def __init__(self, scenario: Scenario, provisioning: Provisioning, member_indexes: range) -> None:
         self._config, self._replicas = scenario.coordinator, provisioning.replicas
         trainer = PrecomputedTrainer(scenario)
         self._spec, rng = trainer.basis.spec, np.random.default_rng(member_indexes.start)
-        gradients = trainer.draw_gradients(_PAYLOAD_COUNT // 2, rng)
-        shift = _COLLUSION_SHIFT * gradients.std(axis=0)
-        honest_payloads = [encode_gradient(self._spec, row, rng) for row in [*gradients, *-gradients]]
-        colluding_payloads = [
-            [encode_gradient(self._spec, row, rng) for _ in range(64)] for row in (-shift, shift)
-        ]
+        self._payloads = trainer.create_payloads(rng)
         clients = [
             _Client(
                 index,
@@ -78,13 +78,13 @@ class LoadGenerator:
                 SessionKeys.derive_for_agent(
                     provisioning.derive_private_key(index), provisioning.server_public_key
                 ),
-                colluding_payloads if index < scenario.fleet.adversary_count else [honest_payloads] * 2,
+                index < scenario.fleet.adversary_count,
             )
             for index in member_indexes
         ]
         self._random = random.Random(member_indexes.start)
         self._random.shuffle(clients)
-        self._idle_clients = deque(clients)
+        self._clients, self._idle_clients, self._is_querying = clients, deque(clients), False
         self._timeouts: deque[tuple[float, _Client, int]] = deque()
         self._version = 0
         self._timeout_seconds = (2 * self._config.max_window_rounds + 1) * self._config.round_seconds
@@ -103,12 +103,35 @@ class LoadGenerator:
                 due_count = int(rate * round_seconds * (round_count + min(phase / _BURST_FRACTION, 1)))
                 while self._timeouts and self._timeouts[0][0] < time.monotonic():
                     _, client, counter = self._timeouts.popleft()
-                    if client.counter == counter and client.submission is not None:
+                    if client.counter == counter and client.is_waiting:
+                        client.is_waiting = False
                         self._idle_clients.appendleft(client)
                 for _ in range(min(due_count - offered_count, len(self._idle_clients))):
                     self._send_submission(self._idle_clients.popleft())
                 offered_count = due_count
                 await asyncio.sleep(_TICK_SECONDS)
+            await self._query_outcomes()
+
+    async def _query_outcomes(self) -> None:
+        """Ask for the acknowledgements that were lost or are queued, so that each decided row counts."""
+        deadline = time.monotonic() + _QUERY_TIMEOUT_SECONDS
+        self._is_querying = True
+        while (clients := [c for c in self._clients if c.submission]) and time.monotonic() < deadline:
+            for index, client in enumerate(clients):
+                if (submission := client.submission) and time.monotonic() < deadline:
+                    self._send_request(
+                        client, queries=(Query(submission.sequence, submission.compute_digest()),)
+                    )
+                if index % _QUERIES_PER_TICK == 0:
+                    await asyncio.sleep(_TICK_SECONDS)
+            await asyncio.sleep(_QUERY_INTERVAL_SECONDS)
+
+    def _send_request(self, client: _Client, **fields: Any) -> None:
+        client.counter += 1
+        plaintext = encode_request(Request(self._spec.fingerprint, client.counter, client.cookie, **fields))
+        datagram = client.keys.seal_request(client.agent_id, os.urandom(NONCE_SIZE), plaintext)
+        transmission = Transmission(client.member_index % len(self._replicas), datagram)
+        self._transport.send(client.name, transmission, partial(self._receive, client))
 
     def _send_submission(self, client: _Client) -> None:
         if client.submission is None:
@@ -116,28 +139,25 @@ class LoadGenerator:
             block_index = get_active_block(
                 self._version, self._config.rotation_versions, self._spec.block_count
             )
-            payloads = client.payloads_by_version_parity[self._version % 2]
+            payloads = self._payloads.get_choices(client.is_colluding, self._version)
             gradients = {block_index: self._random.choice(payloads)}
             client.submission = Submission(client.sequence, self._version, gradients)
-        replica_index = client.member_index % len(self._replicas)
         for _ in range(1 if client.member_index % _BUSY_AGENT_PERIOD else _BUSY_AGENT_COPY_COUNT):
-            client.counter += 1
-            request = Request(
-                self._spec.fingerprint, client.counter, submission=client.submission, waits_for_outcome=True
-            )
-            datagram = client.keys.seal_request(
-                client.agent_id, os.urandom(NONCE_SIZE), encode_request(request)
-            )
-            self._transport.send(
-                client.name, Transmission(replica_index, datagram), partial(self._receive, client)
-            )
+            self._send_request(client, submission=client.submission, waits_for_outcome=True)
+        client.is_waiting = True
         self._timeouts.append((time.monotonic() + self._timeout_seconds, client, client.counter))
 
     def _receive(self, client: _Client, datagram: bytes | Undelivered) -> None:
         if isinstance(datagram, Undelivered):
             return
         reply = decode_reply(client.keys.open_reply(datagram))
-        if isinstance(reply, Refusal) or client.submission is None:
+        client.cookie = reply.cookie
+        if client.submission is None:
+            return
+        if not isinstance(reply, Reply):
+            if client.is_waiting:  # a refused submission is sent again at its turn, not after its timeout
+                client.is_waiting = False
+                self._idle_clients.append(client)
             return
         outcome = reply.outcomes[0]
         if outcome.code.is_terminal and outcome.sequence == client.sequence:
@@ -147,5 +167,8 @@ class LoadGenerator:
                     client.member_index, outcome.sequence, outcome.code, outcome.value, time.time()
                 )
             )
-            client.submission = None
-            self._idle_clients.append(client)
+            if client.is_waiting:
+                self._idle_clients.append(client)
+            client.submission, client.is_waiting = None, False
+        elif self._is_querying:
+            client.submission = None  # no round has decided it

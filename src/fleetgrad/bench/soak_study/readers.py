@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 from fleetgrad.agent.identity import Identity
-from fleetgrad.config.replica import ReplicaEndpoints
+from fleetgrad.config.replica import ReplicaConfig, ReplicaEndpoints
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
 from fleetgrad.protocol.codec import decode_reply, encode_request
@@ -25,6 +25,7 @@ from fleetgrad.protocol.envelope import (
 )
 from fleetgrad.protocol.messages import LATEST_VERSION, MAX_DATAGRAM_SIZE, Fetch, Reply, Request
 from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.storage.archive import Archive
 
 READER_COUNT = 4096
 """The soak's round lasts a day, so rate limits hardly refill, and each device can send about 64 requests."""
@@ -64,7 +65,7 @@ class _Devices:
         self._counters = itertools.count(1)
         self._rng = rng
 
-    def send_fetches(self, address: ReplicaEndpoints, fetches: list[Fetch]) -> int:
+    def send_fetches(self, address: ReplicaEndpoints, archive: Archive, fetches: list[Fetch]) -> int:
         """Return the number of fetches that were served."""
         pending: dict[bytes, tuple[Fetch, SessionKeys]] = {}
         served_count = 0
@@ -72,7 +73,10 @@ class _Devices:
             udp_socket.connect((address.host, address.agent_udp_port))
             for fetch, (identity, keys) in zip(fetches, self._devices, strict=False):
                 nonce = self._rng.randbytes(NONCE_SIZE)
-                request = Request(identity.spec.fingerprint, next(self._counters), fetch=fetch)
+                # Replicas would record a fetch without sections, as old firmware, in an entry of their own.
+                request = Request(
+                    identity.spec.fingerprint, next(self._counters), fetch=fetch, has_sections=True
+                )
                 plaintext = encode_request(request).ljust(MAX_DATAGRAM_SIZE - REQUEST_OVERHEAD, b"\0")
                 udp_socket.send(keys.seal_request(compute_agent_id(identity.name), nonce, plaintext))
                 pending[nonce] = fetch, keys
@@ -82,18 +86,22 @@ class _Devices:
                     continue  # a late reply to an earlier socket with the same port
                 fetch, keys = pending.pop(nonce)
                 if isinstance(reply := decode_reply(keys.open_reply(datagram)), Reply):
-                    _check_reply(fetch, reply)
+                    _check_reply(fetch, reply, archive.entries.read_pruned_end().version)
                     served_count += 1
         return served_count
 
 
-def _check_reply(fetch: Fetch, reply: Reply) -> None:
+def _check_reply(fetch: Fetch, reply: Reply, pruned_version: int) -> None:
+    """A replica replaces a pruned base with version 0, and a pruned target with a later version."""
     versions = reply.part and (reply.part.base_version, reply.part.target_version)
-    if (
-        not versions
-        or versions[0] != fetch.base_version
-        or fetch.target_version not in (LATEST_VERSION, versions[1])
-    ):
+    is_base_right = versions and (
+        versions[0] == fetch.base_version or (versions[0] == 0 and fetch.base_version <= pruned_version)
+    )
+    is_target_right = versions and (
+        fetch.target_version in (LATEST_VERSION, versions[1])
+        or fetch.target_version <= min(pruned_version, versions[1])
+    )
+    if not (is_base_right and is_target_right):
         raise FleetgradError(f"{fetch} was answered with the update between versions={versions}")
 
 
@@ -113,17 +121,20 @@ def run_readers(
         while not stop_requested.wait(_INTERVAL_SECONDS):
             _read_admin_process(cluster, rng.choice(cluster.names), rng)
 
-    def fetch_until_stopped(address: ReplicaEndpoints) -> Counter[str]:
-        rng, counts = random.Random(f"{seed} {address.name}"), Counter[str]()
+    def fetch_until_stopped(config: ReplicaConfig) -> Counter[str]:
+        rng, counts = random.Random(f"{seed} {config.name}"), Counter[str]()
         devices = _Devices(identities, rng)
-        while not stop_requested.wait(_INTERVAL_SECONDS):
-            fetches = _draw_fetches(get_version(), rng)
-            counts.update(sent=len(fetches), served=devices.send_fetches(address, fetches))
+        with contextlib.closing(Archive(config.archive_path, read_only=True)) as archive:
+            while not stop_requested.wait(_INTERVAL_SECONDS):
+                fetches = _draw_fetches(get_version(), rng)
+                counts.update(
+                    sent=len(fetches), served=devices.send_fetches(config.address, archive, fetches)
+                )
         return counts
 
     with ThreadPoolExecutor(1 + len(cluster.names)) as executor:
         reader = executor.submit(read_until_stopped)
-        fetchers = [executor.submit(fetch_until_stopped, c.address) for c in cluster.configs.values()]
+        fetchers = [executor.submit(fetch_until_stopped, c) for c in cluster.configs.values()]
         try:
             yield fetch_counts
         finally:

@@ -1,6 +1,7 @@
 """Log entries with the size and key pattern of real rounds, without the cost of learning."""
 
 import time
+from collections.abc import Iterator
 
 import numpy as np
 
@@ -12,6 +13,7 @@ from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.state import apply_entry, create_entry
 from fleetgrad.learning.interface import StepResult
 from fleetgrad.policy.update_codec import encode_update
+from fleetgrad.protocol.envelope import KEY_SIZE
 from fleetgrad.protocol.messages import SUBMISSION_DIGEST_SIZE, OutcomeCode
 
 ENROLLED_COUNT = 20_000
@@ -30,7 +32,9 @@ class RoundGenerator:
     def __init__(self, committed: CommittedState, seed: int, enrolled_count: int = ENROLLED_COUNT) -> None:
         self.state = committed.state
         self._enrolled_count = enrolled_count
-        self._online_count = enrolled_count * ONLINE_COUNT // ENROLLED_COUNT
+        self._online_count = max(
+            enrolled_count * ONLINE_COUNT // ENROLLED_COUNT, self.state.config.target_round_size
+        )
         self.coefficients = committed.get_coefficients(self.state.version)
         self._generator = np.random.default_rng(seed)
         self._sequences = np.zeros(self._enrolled_count + 1, np.int64)
@@ -43,19 +47,21 @@ class RoundGenerator:
         self.state = apply_entry(self.state, decode_entry(entry), hash_entry(entry))
         return entry
 
+    def iterate_enrolments(self) -> Iterator[bytes]:
+        for start in range(0, self._enrolled_count, _DEVICES_PER_ENTRY):
+            indexes = range(start, min(start + _DEVICES_PER_ENTRY, self._enrolled_count))
+            keys = np.frombuffer(self._generator.bytes(KEY_SIZE * len(indexes)), f"V{KEY_SIZE}").tolist()
+            devices = [Device(f"building-{index}", key) for index, key in zip(indexes, keys, strict=True)]
+            yield self._create_entry(Enrolment(devices))
+
     def create_enrolments(self) -> list[bytes]:
-        devices = [
-            Device(f"building-{index}", self._generator.bytes(32)) for index in range(self._enrolled_count)
-        ]
-        return [
-            self._create_entry(Enrolment(devices[start : start + _DEVICES_PER_ENTRY]))
-            for start in range(0, self._enrolled_count, _DEVICES_PER_ENTRY)
-        ]
+        return list(self.iterate_enrolments())
 
     def _create_records(self, record_count: int) -> list[ManifestRecord]:
         """Decide submissions of online agents. The online set turns over about once an hour."""
         generator, agents = self._generator, self._agent_indexes
-        leaving = generator.choice(self._online_count, self._online_count // 120, replace=False)
+        leaving_count = min(self._online_count // 120, self._enrolled_count - self._online_count)
+        leaving = generator.choice(self._online_count, leaving_count, replace=False)
         joining = self._online_count + generator.choice(
             self._enrolled_count - self._online_count, len(leaving), replace=False
         )

@@ -43,41 +43,56 @@ def _list_equipment(model: ThermalModel) -> tuple[FloatArray, FloatArray, FloatA
 
 def solve_optimal_temperatures(problem: ControlProblem) -> tuple[FloatArray, FloatArray]:
     """Return each row's bound on the return, and the optimal indoor temperatures, with shape (24, rows)."""
-    row_count, reward = problem.initial_state.shape[1], problem.reward
     passive = problem.run_setpoints(np.full((HOUR_COUNT, 1), np.inf), None)
     passive_states = np.array([transition.state for transition in passive])
-    temperatures = passive_states[:, 0].copy()
-    deviations = temperatures - problem.buildings.nameplate.preferred_temperature
-    responses = _compute_impulse_responses(problem)
-    signs, output_limits, power_ratios = _list_equipment(problem.model)
-    terminal_credits = (problem.terminal_prices * responses[::-1]).sum(axis=1)
-    output_prices = problem.power_prices * power_ratios - signs[:, None, None] * terminal_credits
-    bounds = -(problem.terminal_prices * (passive_states[-1] - problem.initial_state)).sum(axis=0)
+    deviations = passive_states[:, 0] - problem.buildings.nameplate.preferred_temperature
+    costs, drops = solve_remaining_hours(problem, deviations, np.zeros(deviations.shape[1]))
+    terminal_costs = (problem.terminal_prices * (passive_states[-1] - problem.initial_state)).sum(axis=0)
+    return -terminal_costs - costs, passive_states[:, 0] - drops
 
-    lags = np.subtract.outer(np.arange(HOUR_COUNT), np.arange(HOUR_COUNT))
-    segment_sums = sparse.kron(sparse.eye(HOUR_COUNT), -np.ones((1, len(_SEGMENT_SLOPES))), "coo")
-    violation_sums, widths = sparse.vstack([segment_sums] * 2), np.tile(_SEGMENT_WIDTHS, HOUR_COUNT)
+
+def solve_remaining_hours(
+    problem: ControlProblem, deviations: FloatArray, discomfort: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return each row's lowest cost until midnight, and by how many K its plan lowers `deviations`.
+
+    Args:
+        deviations: From the preferred temperature with idle equipment, with shape (remaining hours, rows).
+        discomfort: Each row's K·h in the earlier hours.
+    """
+    (hour_count, row_count), reward = deviations.shape, problem.reward
+    hours = slice(HOUR_COUNT - hour_count, None)
+    responses = _compute_impulse_responses(problem)[:hour_count]
+    signs, output_limits, power_ratios = _list_equipment(problem.model)
+    output_limits, power_ratios = output_limits[:, hours], power_ratios[:, hours]
+    terminal_credits = (problem.terminal_prices * responses[::-1]).sum(axis=1)
+    output_prices = problem.power_prices[hours] * power_ratios - signs[:, None, None] * terminal_credits
+    costs, planned_drops = np.empty(row_count), np.empty(deviations.shape)
+
+    lags = np.subtract.outer(np.arange(hour_count), np.arange(hour_count))
+    segment_sums = sparse.kron(sparse.eye(hour_count), -np.ones((1, len(_SEGMENT_SLOPES))), "coo")
+    violation_sums, widths = sparse.vstack([segment_sums] * 2), np.tile(_SEGMENT_WIDTHS, hour_count)
     for row in range(row_count):
         # Variables: each hour's outputs, each hour's violation split into segments, then the optional terms.
         drops = np.kron(signs, np.tril(responses[lags, 0, row]))
-        prices = [output_prices[..., row], np.outer(problem.discomfort_prices[:, row], _SEGMENT_SLOPES)]
+        prices = [output_prices[..., row], np.outer(problem.discomfort_prices[hours, row], _SEGMENT_SLOPES)]
         limits = [output_limits[..., row], widths]
         blocks: list[list[Any]] = [[np.vstack([-drops, drops]), violation_sums]]
         right_sides = [COMFORT_HALF_WIDTH - deviations[:, row], COMFORT_HALF_WIDTH + deviations[:, row]]
         if reward.discomfort_limit is not None:
-            weights = problem.occupied_hours[None, :, row].repeat(len(_SEGMENT_SLOPES), axis=1)
+            weights = problem.occupied_hours[None, hours, row].repeat(len(_SEGMENT_SLOPES), axis=1)
             blocks = [[*blocks[0], None], [None, weights, -np.ones((1, 1))]]
             prices.append(problem.excess_discomfort_prices[row])
             limits.append(np.array(np.inf))
-            right_sides.append(np.array(reward.discomfort_limit))
+            right_sides.append(np.maximum(reward.discomfort_limit - discomfort[row], 0))
         if reward.peak_charge:
             threshold, price = (values[row] for values in problem.peak_charge)
             power = np.hstack([np.diag(ratios) for ratios in power_ratios[..., row]])
             peak_blocks = [power, *[None] * len(blocks), segment_sums]
             blocks = [*([*items, None] for items in blocks), peak_blocks]
-            prices.append(np.tile(price * _SEGMENT_SLOPES, HOUR_COUNT))
+            prices.append(np.tile(price * _SEGMENT_SLOPES, hour_count))
             limits.append(widths)
-            right_sides.append(np.full(HOUR_COUNT, threshold))
+            right_sides.append(np.full(hour_count, threshold))
         upper_bounds = np.concatenate(limits, axis=None)
         solution = linprog(
             np.concatenate(prices, axis=None),
@@ -87,6 +102,6 @@ def solve_optimal_temperatures(problem: ControlProblem) -> tuple[FloatArray, Flo
         )
         if not solution.success:
             raise ArithmeticError(f"the linear program of row={row} failed: {solution.message}")
-        bounds[row] -= solution.fun
-        temperatures[:, row] -= drops @ solution.x[: drops.shape[1]]
-    return bounds, temperatures
+        costs[row] = solution.fun
+        planned_drops[:, row] = drops @ solution.x[: drops.shape[1]]
+    return costs, planned_drops

@@ -6,13 +6,14 @@ from datetime import datetime, time, timedelta
 from pathlib import Path
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.config.environment import MIN_CALENDAR_DAYS, CalendarConfig
 from fleetgrad.config.intervals import HOUR_SECONDS, load_time_zone
-from fleetgrad.envs.buildings.events_file import read_events
+from fleetgrad.envs.buildings.events_file import EventRecord, read_events
 from fleetgrad.envs.buildings.step_function import StepFunction
 from fleetgrad.envs.buildings.tariff_file import read_prices
 from fleetgrad.envs.buildings.weather_file import read_weather
@@ -36,12 +37,16 @@ class Calendar:
     event_changes: FloatArray | None = None
     late_event_starts: FloatArray | None = None
     """The Unix times of the events after `last_day`, which training does not use."""
+    event_records: list[EventRecord] | None = None
+    """Only of the events that have further columns or a cancellation time. Training does not use them."""
 
     def to_arrays(self) -> dict[str, NDArray[Any]]:
         """Return every value as a named contiguous array, which `safetensors.numpy.save` accepts."""
         arrays: dict[str, Any] = {"day_count": np.array([self.day_count], np.int64), "prices": self.prices}
         arrays |= {"price_changes": self.price_changes, "event_changes": self.event_changes}
         arrays["late_event_starts"] = self.late_event_starts
+        if self.event_records:
+            arrays["event_records"] = np.frombuffer(msgspec.msgpack.encode(self.event_records), np.uint8)
         for group in (self.weather, self.events):
             arrays |= group._asdict() if group else {}
         return {name: np.ascontiguousarray(values) for name, values in arrays.items() if values is not None}
@@ -49,6 +54,7 @@ class Calendar:
     @classmethod
     def from_arrays(cls, arrays: Mapping[str, NDArray[Any]]) -> "Calendar":
         """Invert `to_arrays`. Reads no file."""
+        records = arrays["event_records"].tobytes() if "event_records" in arrays else None
         return cls(
             int(arrays["day_count"][0]),
             Weather(*(arrays[name] for name in Weather._fields)) if "temperature" in arrays else None,
@@ -57,6 +63,7 @@ class Calendar:
             arrays.get("price_changes"),
             arrays.get("event_changes"),
             arrays.get("late_event_starts"),
+            msgspec.msgpack.decode(records, type=list[EventRecord]) if records else None,
         )
 
     @property
@@ -131,7 +138,9 @@ def read_calendar(config: CalendarConfig) -> Calendar:
     last_hours = np.append(hour_starts[0, 1:], _compute_end_time(config)) - HOUR_SECONDS
     all_hours = np.vstack([hour_starts, np.maximum(hour_starts[-1], last_hours)])
     prices = read_prices(config, all_hours) if config.tariff_file else None
-    events, event_steps, late_starts = read_events(config, all_hours) if config.events_file else (None,) * 3
+    events, event_steps, late_starts, records = (
+        read_events(config, all_hours) if config.events_file else (None,) * 4
+    )
     return Calendar(
         hour_starts.shape[1],
         weather,
@@ -140,4 +149,5 @@ def read_calendar(config: CalendarConfig) -> Calendar:
         prices.extract_changes(hour_starts) if prices else None,
         event_steps.extract_changes(hour_starts) if event_steps else None,
         late_starts,
+        records,
     )

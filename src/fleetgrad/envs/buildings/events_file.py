@@ -2,48 +2,46 @@
 
 import re
 from pathlib import Path
+from typing import NamedTuple
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.config.columns import TIME_PATTERNS, TIME_SUFFIX, Schema
 from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns
-from fleetgrad.config.tables import Table, normalize_name
+from fleetgrad.config.switches import FALSE
+from fleetgrad.envs.buildings.event_rows import read_event_rows
 from fleetgrad.envs.buildings.step_function import StepFunction
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS, Events
 
-_SCHEMA = Schema(
-    TIME_PATTERNS
-    | {
-        "announced": f"(announced|announcement|notified|notification){TIME_SUFFIX}",
-        "status": "(event_)?status",
-    },
-    (("start",), ("end",)),
-    "environment.calendar.events_format",
-    has_direction=False,
-)
-_CANCELLED_PATTERN = re.compile("cancell?ed|withdrawn", re.IGNORECASE)
-_ACTIVE_PATTERN = re.compile("|active|called|completed?|confirmed|dispatched|scheduled", re.IGNORECASE)
+
+class EventRecord(NamedTuple):
+    """What a report needs from an event's row. Times are Unix times."""
+
+    start: float
+    end: float
+    """A cancellation moves it forward, at most to `start`."""
+    planned_end: float
+    cells: dict[str, str]
+    """Of each column without a role, since any of them may name a label of the devices."""
 
 
-def _drop_cancelled_events(table: Table, column: str) -> Table:
-    statuses = table.columns[column]
-    table = table.select_rows(i for i, text in enumerate(statuses) if not _CANCELLED_PATTERN.fullmatch(text))
-    for index, text in enumerate(table.columns[column]):
-        if not _ACTIVE_PATTERN.fullmatch(text):
-            problem = "expected active, completed, scheduled or cancelled, or `select` in events_format"
-            raise table.create_error(index, column, problem)
-    return table
+def read_events(
+    config: CalendarConfig, hour_starts: FloatArray
+) -> tuple[Events, StepFunction, FloatArray, list[EventRecord]]:
+    """Return (hours that events overlap, 1 during events by Unix time, starts after last_day, records)."""
+    table, roles, cancelled_count = read_event_rows(
+        Path(config.events_file), file_format := config.events_format
+    )
 
+    def parse_optional_times(role: str, default: float) -> FloatArray:
+        values, texts = np.full(len(table.line_numbers), default), table.columns.get(roles.get(role, ""), ())
+        if rows := [index for index, text in enumerate(texts) if not re.fullmatch(f"(?i)|{FALSE}", text)]:
+            times = TimeColumns(table.select_rows(rows), roles, config.time_zone, file_format)
+            values[rows] = times.parse_instants(role)
+        return values
 
-def read_events(config: CalendarConfig, hour_starts: FloatArray) -> tuple[Events, StepFunction, FloatArray]:
-    """Return (the hours that events overlap, 1 during events by Unix time, the starts after last_day)."""
-    table, roles = _SCHEMA.read_rows(Path(config.events_file), file_format := config.events_format)
-    row_count = len(table.line_numbers)
-    if "status" in roles and roles["status"] not in map(normalize_name, file_format.select):
-        table = _drop_cancelled_events(table, roles["status"])
     times = TimeColumns(table, roles, config.time_zone, file_format)
     intervals = times.parse_intervals()
     starts, ends = intervals.starts, intervals.ends
@@ -51,13 +49,23 @@ def read_events(config: CalendarConfig, hour_starts: FloatArray) -> tuple[Events
     is_late = starts >= hour_starts.max() + HOUR_SECONDS
     is_used = ~is_late & (ends > hour_starts.min())
     times.require_exact_starts(intervals, is_used)
-    if 0 < row_count == len(starts) and not is_used.any():
-        raise InputError(f"{table.path}: none of its {row_count} events lies between first_day and last_day")
-    announcements = np.full(len(starts), -np.inf)  # an event without one is known at midnight
-    if "announced" in roles:
-        rows = [index for index, text in enumerate(table.columns[roles["announced"]]) if text]
-        announced_times = TimeColumns(table.select_rows(rows), roles, config.time_zone, file_format)
-        announcements[rows] = announced_times.parse_instants("announced")
+    if len(starts) and not cancelled_count and not is_used.any():
+        raise InputError(
+            f"{table.path}: none of its {len(starts)} events lies between first_day and last_day"
+        )
+    announcements = parse_optional_times("announced", -np.inf)  # an event without one is known at midnight
+    planned_ends, ends = ends, np.clip(parse_optional_times("cancelled", np.inf), starts, ends)
+    other_columns = {name: texts for name, texts in table.columns.items() if name not in roles.values()}
+    records = [
+        EventRecord(
+            float(starts[i]),
+            float(ends[i]),
+            float(planned_ends[i]),
+            {n: t[i] for n, t in other_columns.items()},
+        )
+        for i in np.flatnonzero(is_used & (bool(other_columns) | (ends < planned_ends))).tolist()
+    ]
+    is_used, is_late = is_used & (starts < ends), is_late & (starts < ends)
 
     hour_starts = hour_starts[:HOUR_COUNT]  # without the last hour of a day with 25 hours
     is_active = np.zeros(hour_starts.shape, np.bool_)
@@ -74,4 +82,5 @@ def read_events(config: CalendarConfig, hour_starts: FloatArray) -> tuple[Events
     announcement_hour = np.minimum(announcement_hour, np.where(is_active, HOURS, HOUR_COUNT).min(axis=0))
     edges = np.unique(np.maximum([-np.inf, *starts[is_used], *ends[is_used]], hour_starts.min()))
     started, ended = (np.searchsorted(np.sort(times[is_used]), edges, "right") for times in (starts, ends))
-    return Events(is_active, announcement_hour), StepFunction(edges, 1.0 * (started > ended)), starts[is_late]
+    steps = StepFunction(edges, 1.0 * (started > ended))
+    return Events(is_active, announcement_hour), steps, starts[is_late], records

@@ -1,5 +1,6 @@
 """Reading an operator's CSV file of nameplates, which has one row per building."""
 
+import logging
 import re
 from dataclasses import MISSING, fields
 from pathlib import Path
@@ -7,6 +8,8 @@ from pathlib import Path
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.config.cells import WHOLE_NUMBER
+from fleetgrad.config.switches import refuse_switch_columns
 from fleetgrad.config.tables import Table, read_table
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.population import Nameplate
@@ -28,7 +31,7 @@ _RANGES = {
 """(lowest, highest, unit). A house's values in °F, Btu/h, W/K or kJ/K lie outside them."""
 _OTHER_UNIT = re.compile(
     r"(?<![a-z])(ft\^?[2²]|sq(uare)?[. _-]*f(ee|oo)?t\.?|(ton(ne)?s?|(k|mm?)?btu"
-    r"|therms?|kcal|[km]j|m?wh|w/k|watts?)"
+    r"|therms?|kcal|[km]j|m?wh|m?w/k|mw|watts?)"
     r"( ?(/|per)? ?(h|hr|hour|k))?|mbh|(°|deg(rees)?) ?f|fahrenheit|cents|pence)(?![a-z])",
     re.IGNORECASE,
 )
@@ -38,12 +41,16 @@ _UNIT_COLUMN = re.compile(
 _EXPECTED_UNIT_OR_ID = re.compile(r"|°?c|celsius|m²|sq ?m|kwh?(/k)?|k|si|metric|.*[0-9].*", re.IGNORECASE)
 """A column named `unit` may also number apartments or devices."""
 
+logger = logging.getLogger(__name__)
+
 
 def _refuse_other_units(table: Table) -> None:
     """Values in ft² or tons lie within `_RANGES`, so only the file's statement of the unit reveals them."""
     problem = "nameplates are read in m², kW and °C; convert the values, and delete the other unit"
     if match := _OTHER_UNIT.search(table.title):
-        raise InputError(f"{table.path}: the title states the unit {match[0]!r}, but {problem}")
+        logger.warning(
+            "%s: the title mentions %r, but nameplates are read in m², kW and °C", table.path, match[0]
+        )
     for text in filter(_OTHER_UNIT.fullmatch, sorted(map(str.strip, table.unnamed_texts))):
         raise InputError(f"{table.path}: a column without a header states the unit {text!r}, but {problem}")
     for column in (column for column in table.columns if column not in _RANGES):
@@ -68,8 +75,13 @@ def read_nameplates(path: Path) -> Nameplate:
     The heating fields are both None without a `heating_capacity` column. `backup_capacity` defaults to 0.
     """
     required_names = [field.name for field in fields(Nameplate) if field.default is MISSING]
-    table = read_table(path, required_names)
-    table.refuse_rows_above_header(lambda row: all(re.match(r"\W*\d", row[name]) for name in required_names))
+
+    def count_numbers(row: dict[str, str]) -> int:
+        return sum(re.match(WHOLE_NUMBER, row[name]) is not None for name in required_names)
+
+    table = read_table(path, required_names, may_be_row=lambda _, row: count_numbers(row) > 1)
+    table.refuse_rows_above_header(lambda row: count_numbers(row) == len(required_names))
+    refuse_switch_columns(table)
     _refuse_other_units(table)
     if not table.line_numbers:
         raise InputError(f"{path}: no rows below the header")

@@ -89,8 +89,13 @@ class SimulatedControllers:
     In `create_problem`, consecutive seeds must be consecutive days.
     """
 
-    def __init__(self, create_problem: Callable[[IntArray, IntArray], ControlProblem], seed: int) -> None:
-        self._create_problem, self._seed = create_problem, seed
+    def __init__(
+        self,
+        create_problem: Callable[[IntArray, IntArray], ControlProblem],
+        seed: int,
+        mass_factor: float = 1.0,
+    ) -> None:
+        self._create_problem, self._seed, self._mass_factor = create_problem, seed, mass_factor
         self._fits: MemberFits = {}
 
     def create_own_task(self, member_indexes: IntArray) -> tuple[OwnBuildingTask, IntArray]:
@@ -131,6 +136,7 @@ class SimulatedControllers:
         log = simulate_log(problem, derive_member_keys(self._seed, "fleet", member_indexes))
         rows = np.arange(len(member_indexes) * LOG_DAY_COUNT).reshape(-1, LOG_DAY_COUNT)
         models, _ = fit_models(_select_nameplates(problem), select_rows(log, rows[:, -day_count:].ravel()))
+        models.log_parameters[:2] += np.log(self._mass_factor)
         return models, np.where(rows % LOG_DAY_COUNT, log.indoor_temperatures[-1, rows - 1], np.nan)
 
     def _create_logged_problem(self, member_indexes: IntArray) -> ControlProblem:

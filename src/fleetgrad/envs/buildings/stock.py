@@ -1,5 +1,6 @@
 """The buildings of the learner's simulator: the operator's ranges and nameplates, with no building types."""
 
+from collections.abc import Callable
 from dataclasses import replace
 from typing import ClassVar
 
@@ -33,15 +34,35 @@ _UNIFORM_RANGES: Ranges = {
     "backup_temperature_difference": (20, 40),  # K that the resistance heater can maintain alone
     "vacancy_start_hour": (0, 24),
     "vacancy_hours": (-6, 16),  # a building with a negative draw is always occupied
+    # By default no draw is positive, so members have the calendar's tariff and events until calibrated.
+    "other_tariff_probability": (-2, 0),  # that a random time-of-use plan replaces the tariff file
+    "other_event_probability": (-2, 0),  # that a day has random events in place of the file's
 }
+_LIMITS: Ranges = {
+    "carnot_fraction": (0.1, 0.9),
+    "heating_capacity_ratio": (0.3, 3),
+    "nameplate_error": (0.2, 5),
+    "preferred_temperature": (15, 30),
+    "backup_temperature_difference": (1, 100),
+    "vacancy_start_hour": (-12, 36),
+    "vacancy_hours": (-24, 23),
+    "other_tariff_probability": (-8, 8),
+    "other_event_probability": (-8, 8),
+}
+"""Of calibrated values. The other ranges have the default of `envs.ranges`."""
 _NAMEPLATE_SHARE = 0.5
 """The other members cover buildings that the file omits or misstates."""
 _NAMEPLATE_STREAM = 10
+
+ValueSource = Callable[[int], dict[str, FloatArray]]
+"""Maps a stream to the members' values of every range. Different streams are independent."""
 
 
 class BuildingStock:
     extra_ranges: ClassVar[Ranges] = {}
     """Ranges that a subclass replaces, or adds as uniform ones."""
+    limits: ClassVar[Ranges] = _LIMITS
+    log_uniform_names = frozenset(_LOG_UNIFORM_RANGES)
 
     def __init__(self, range_overrides: Ranges, nameplates: Nameplate | None, has_heating: bool) -> None:
         self.ranges = override_ranges(
@@ -52,7 +73,7 @@ class BuildingStock:
                 raise InputError(f"environment.simulator.ranges.{name} starts at {low}; expected above 0")
         self._nameplates, self._has_heating = nameplates, has_heating
 
-    def _draw_values(self, member_keys: Keys, stream: int) -> dict[str, FloatArray]:
+    def draw_values(self, member_keys: Keys, stream: int) -> dict[str, FloatArray]:
         fractions = (draw_uniform(member_keys, len(self.ranges), stream) + 1) / 2
         return {
             name: low * (high / low) ** fraction
@@ -64,13 +85,10 @@ class BuildingStock:
     def _equip_buildings(self, nameplate: Nameplate, values: dict[str, FloatArray], keys: Keys) -> Nameplate:
         return nameplate
 
-    def draw_buildings(self, member_keys: Keys) -> Buildings:
+    def draw_buildings(self, member_keys: Keys, draw_values: ValueSource) -> Buildings:
         """Draw each parameter independently, then fit a share of the buildings to random nameplates."""
-        values = self._draw_values(member_keys, 0)
-        errors = (
-            values["nameplate_error"],
-            self._draw_values(member_keys, _NAMEPLATE_STREAM)["nameplate_error"],
-        )
+        values = draw_values(0)
+        errors = values["nameplate_error"], draw_values(_NAMEPLATE_STREAM)["nameplate_error"]
         area = values["floor_area"]
         interior, envelope, gain = (
             area * values[name] / 1000

@@ -11,14 +11,14 @@ from fleetgrad.config.columns import TIME_PATTERNS, Roles, Schema
 from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS, TimeColumns, load_time_zone
 from fleetgrad.config.tables import Table
-from fleetgrad.config.units import PRICE_UNITS, create_suffix_pattern, read_unit_factors
+from fleetgrad.config.units import MAX_ASSUMED_MEDIAN, UNIT_SUFFIX, read_unit_factors
 from fleetgrad.envs.buildings.step_function import StepFunction
 from fleetgrad.errors import InputError
 
 _SCHEMA = Schema(
     TIME_PATTERNS
     | {
-        "price": "(price|rate)" + create_suffix_pattern(PRICE_UNITS),
+        "price": f"(price|rate){UNIT_SUFFIX}",
         "unit": "(price_)?units?|uom",
         "currency": "currency",
         "weekday": "(week_?)?days?|days?_of_week|day_type",
@@ -57,11 +57,21 @@ class _Tariff:
         )
 
     def _parse_prices(self, table: Table) -> FloatArray:
-        column, *unit_columns = filter(None, map(self._roles.get, ("price", "unit", "currency")))
-        is_unit_required = not re.fullmatch(_SCHEMA.patterns["price"], column)
-        setting = ("price_unit", self._config.price_unit)
-        factors = read_unit_factors(table, column, unit_columns, PRICE_UNITS, setting, is_unit_required)
-        return factors * table.parse_numbers(column)
+        columns = list(filter(None, map(self._roles.get, ("price", "unit", "currency"))))
+        factors, is_assumed = read_unit_factors(table, columns, ("price_unit", self._config.price_unit))
+        prices: FloatArray = factors * table.parse_numbers(columns[0])
+        median = np.median(np.abs(prices[np.unique(table.line_numbers, return_index=True)[1]]))
+        if is_assumed and median >= MAX_ASSUMED_MEDIAN:
+            raise InputError(
+                f"{table.path}: the unit of {table.headers[columns[0]]!r} is ambiguous: its median would "
+                f'be {median:g} per kWh; set price_unit, such as "EUR/MWh", "cents/kWh" or "JPY/kWh"'
+            )
+        if (prices < 0).all() and not self._config.price_unit:
+            problem = (
+                "every price is negative; write costs with a positive sign, or set price_unit to confirm"
+            )
+            raise table.create_error(0, columns[0], problem)
+        return prices
 
     def _create_steps(
         self, table: Table, starts: FloatArray, ends: FloatArray, hours: FloatArray

@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.buildings.stock import BuildingStock
+from fleetgrad.envs.buildings.stock import BuildingStock, ValueSource
 from fleetgrad.envs.ranges import Ranges
 from fleetgrad.estimation.building_model.population import (
     DEFAULT_BACKUP_DROOP,
@@ -44,6 +44,17 @@ _HOME_RANGES: Ranges = {
     "work_start_hour": (6, 10),
     "work_hours": (5.5, 11.5),
 }
+_HOME_LIMITS: Ranges = {
+    **BuildingStock.limits,
+    **{name: (0, 1) for name in _HOME_RANGES if name.endswith(("_probability", "_share"))},
+    "backup_droop": (0.2, 5),
+    "lockout_temperature": (-30, 15),
+    "thermostat_offset": (-2, 2),
+    "temperature_swing": (0.1, 3),
+    "output_ratio": (0.3, 1.5),
+    "work_start_hour": (0, 24),
+    "work_hours": (0, 23),
+}
 _COMMUTER_SHARE = 0.55  # of the homes with a daytime routine
 _MIN_ONLY_STAGE_DIFFERENCE = 40.0  # K that a heater without a heat pump can maintain
 _EQUIPMENT_STREAM = 15
@@ -61,7 +72,7 @@ def _draw_vacancy(values: dict[str, FloatArray], keys: Keys) -> tuple[FloatArray
 
 
 class HomeStock(BuildingStock):
-    extra_ranges = _HOME_RANGES
+    extra_ranges, limits = _HOME_RANGES, _HOME_LIMITS
 
     def _equip_buildings(self, nameplate: Nameplate, values: dict[str, FloatArray], keys: Keys) -> Nameplate:
         names = ("heat_pump", "furnace", "resistance", "cooling", "dual_fuel")
@@ -86,9 +97,9 @@ class HomeStock(BuildingStock):
             backup_droop=np.where(droop_chances < 0.5, DEFAULT_BACKUP_DROOP, values["backup_droop"]),
         )
 
-    def draw_buildings(self, member_keys: Keys) -> Buildings:
-        buildings = super().draw_buildings(member_keys)
-        values, others = (self._draw_values(member_keys, stream) for stream in (0, _EQUIPMENT_STREAM + 1))
+    def draw_buildings(self, member_keys: Keys, draw_values: ValueSource) -> Buildings:
+        buildings = super().draw_buildings(member_keys, draw_values)
+        values, others = draw_values(0), draw_values(_EQUIPMENT_STREAM + 1)
         nameplate, zeros = buildings.nameplate, np.zeros(len(member_keys))
         assert nameplate.heating_capacity is not None
         home = HomeParameters(

@@ -8,7 +8,7 @@ from typing import ClassVar, NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
-from fleetgrad.envs.ranges import Ranges
+from fleetgrad.envs.ranges import ParameterSource, Ranges
 from fleetgrad.estimation.episode_source import Population
 from fleetgrad.estimation.hashing import Keys, derive_keys, derive_member_keys, draw_uniform
 from fleetgrad.policy.spec import ActionKind
@@ -66,6 +66,8 @@ class SyntheticTask:
     simulator_shares: tuple[float, ...]
     """Of each group, in the order of `group_names`."""
     covering_ranges: ClassVar[Ranges]
+    simulator_limits: ClassVar[Ranges] = {}
+    parameter_source: ParameterSource | None = None
 
     def __init__(self, declares_ranges: bool = False) -> None:
         """With `declares_ranges`, the simulator has `covering_ranges` and equal shares of all groups."""
@@ -93,6 +95,8 @@ class SyntheticTask:
             name: low + (high - low) * fraction
             for (name, (low, high)), fraction in zip(ranges.items(), fractions, strict=True)
         }
+        if ranges and self.parameter_source:
+            parameters = self.parameter_source(member_indexes)
         is_distorted = population == "simulator" and not ranges
         rows = Rows(group_indexes, keys, derive_keys(keys, episode_seeds), is_distorted, parameters)
         return self.episodes_type(rows)

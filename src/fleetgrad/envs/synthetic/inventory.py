@@ -67,6 +67,7 @@ class InventoryTask(SyntheticTask):
         "weekly_amplitude": (0, 0.9),
         "weekday_offset": (0, 7),
     }
+    simulator_limits: ClassVar = {"weekly_amplitude": (0, 1), "weekday_offset": (-7, 14)}
     observation_names = ("stock", "mean_demand", "holding_cost", "weekday_sine", "weekday_cosine", "day")
     action_size = 4
     action_kind = "discrete"

@@ -46,6 +46,7 @@ class ValveTask(SyntheticTask):
     action_size = 1
     action_kind = "continuous"
     covering_ranges: ClassVar = {"gain": (-1, 1), "retention": (0.7, 1)}
+    simulator_limits: ClassVar = {"retention": (0, 1)}
 
     def __init__(
         self,

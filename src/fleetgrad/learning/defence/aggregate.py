@@ -8,6 +8,7 @@ from fleetgrad.arrays import BoolArray, FloatArray, IntArray, compute_row_norms,
 from fleetgrad.learning.defence.coalition import find_coalitions, is_group_explained
 from fleetgrad.learning.defence.covariance import Covariance
 from fleetgrad.learning.defence.drift import compute_drift_weights
+from fleetgrad.learning.defence.tails import TailWeights, compute_tail_weights
 
 MAX_SAMPLE_COUNT = 384
 """A larger round estimates its covariance from a random sample of its rows."""
@@ -21,6 +22,8 @@ class WeightingBasis(NamedTuple):
     simulator_rows: FloatArray
     """The rows of the simulator's members."""
     adversary_bound: int = 0
+    trusted_rows: FloatArray | None = None
+    """The rows of all members of a simulator with ranges. They enable the tail weights."""
 
 
 class Aggregate(NamedTuple):
@@ -31,6 +34,10 @@ class Aggregate(NamedTuple):
     """Zero for the rows that take no part."""
     coalition_fraction: float = 0.0
     """The weight lost by groups that the simulator does not explain, as a fraction of all rows."""
+    majority_direction: FloatArray | float = 0.0
+    """Like `direction`, but with only the unopposed tail weights, which a wrong simulator also gives."""
+    tail_weights: TailWeights = TailWeights(*np.ones((2, 1), np.float32))
+    """`coalition_weights` include the supported ones. The default applies to every row."""
 
     @property
     def weights(self) -> FloatArray:
@@ -49,8 +56,9 @@ def aggregate_rows(
     if len(indexes) == 0:
         return Aggregate(scales @ rows, scales @ rows, coalition_weights, drift_weights)
     sample = rng.permutation(indexes)[:MAX_SAMPLE_COUNT]
-    center, covariance = _estimate_covariance(rows, scales, sample)
-    unexplained_weights = np.ones_like(scales)
+    center, deviations = _compute_deviations(rows, scales, sample)
+    covariance = unweighted_covariance = Covariance(deviations)
+    unexplained_weights, tail_weights = np.ones_like(scales), None
     if weighting_basis is not None:
         projections = rows @ weighting_basis.displacements.T * scales[:, None]
         drift_weights[indexes] = compute_drift_weights(
@@ -70,20 +78,38 @@ def aggregate_rows(
             coalition_weights[is_member] = np.minimum(coalition_weights[is_member], weight)
             if not is_group_explained(scores[is_member], simulator_scores):
                 unexplained_weights[is_member] = np.minimum(unexplained_weights[is_member], weight)
+        if weighting_basis.trusted_rows is not None:
+            tail_weights = compute_tail_weights(
+                rows,
+                scales,
+                sample,
+                deviations,
+                weighting_basis.trusted_rows,
+                weighting_basis.displacements[0],
+            )
+            coalition_weights = np.minimum(coalition_weights, tail_weights.supported)
         if coalition_weights.min() < 1:  # the coalition's own variance would otherwise stop the step
             covariance = covariance.apply_weights(coalition_weights[sample])
-    weights = coalition_weights * drift_weights
-    mean = (weights * scales / (weights.sum() + len(rows) - len(indexes) + 1e-30)) @ rows
+
+    def compute_mean(weights: FloatArray) -> FloatArray:
+        return np.asarray((weights * scales / (weights.sum() + len(rows) - len(indexes) + 1e-30)) @ rows)
+
+    mean = compute_mean(coalition_weights * drift_weights)
     coalition_fraction = 1 - float(unexplained_weights.mean())
-    return Aggregate(
+    aggregate = Aggregate(
         mean, covariance.shrink_vector(mean), coalition_weights, drift_weights, coalition_fraction
     )
+    if tail_weights is None:
+        return aggregate
+    covariance = unweighted_covariance.apply_weights(tail_weights.unopposed[sample])
+    majority_direction = covariance.shrink_vector(compute_mean(tail_weights.unopposed * np.sign(scales)))
+    return aggregate._replace(majority_direction=majority_direction, tail_weights=tail_weights)
 
 
-def _estimate_covariance(
+def _compute_deviations(
     rows: FloatArray, scales: FloatArray, sample: IntArray
-) -> tuple[FloatArray, Covariance]:
-    """Return the sampled rows' mean and covariance."""
+) -> tuple[FloatArray, FloatArray]:
+    """Return the sampled rows' mean, and their deviations from it."""
     deviations = np.empty((len(sample), rows.shape[1]), rows.dtype)
 
     def scale_chunk(chunk: slice) -> None:
@@ -95,7 +121,7 @@ def _estimate_covariance(
     process_row_chunks(scale_chunk, *deviations.shape)
     center = np.ones(len(sample), rows.dtype) @ deviations / len(sample)
     process_row_chunks(center_chunk, *deviations.shape)
-    return center, Covariance(deviations)
+    return center, deviations
 
 
 def _compute_support(rows: FloatArray, scales: FloatArray, is_member: BoolArray) -> float:

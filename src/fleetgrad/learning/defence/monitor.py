@@ -20,11 +20,10 @@ _RETURN_TOLERANCE = 0.02
 _PERSISTENT_LOSS_VERSIONS, _PERSISTENT_LOSS_RATIO = 40, 0.5
 """A gradual takeover can level off below the tolerance, so a loss that lasts may be only half as large."""
 _SAFE_LOSS_RATIO = 0.25
-_MIN_AGREEING_FRACTION = 0.15
 _LIGHT_TAIL_RATIO = 0.85
 """With exponential tails, the largest of n deviations is about this times log(n) standard deviations."""
 _UNSEEN_TAIL_FACTOR = 24
-"""Calibrated on buildings and homes: see journal/recorded-10-loss-bound-confidence.md."""
+"""Calibrated on buildings and homes: see journal/bugs/learning/recorded-10-loss-bound-confidence.md."""
 
 
 class VersionCheck(NamedTuple):
@@ -35,6 +34,8 @@ class VersionCheck(NamedTuple):
     """The upper confidence bound on that loss, as a fraction of the root-mean-square return."""
     fallback_version: int
     """The better of the trusted and the first version. The safe version may be worse than both."""
+    has_new_failures: bool = False
+    """Significantly more episodes fail than under the trusted version. No gradient shows that."""
 
     @property
     def is_clearly_unsafe(self) -> bool:
@@ -57,14 +58,30 @@ def _estimate_unseen_loss(losses: FloatArray) -> float:
     return _UNSEEN_TAIL_FACTOR * max(excess_deviation, 0) / len(losses)
 
 
+def _penalize_failures(returns: FloatArray) -> FloatArray:
+    """Give each episode that fails only under the new version the lowest return, minus a typical return."""
+    returns = returns[:, np.isfinite(returns[2])]
+    is_finite = np.isfinite(returns)
+    if is_finite.all():
+        return returns
+    failure_return = returns[is_finite].min() - np.sqrt(np.mean(returns[is_finite] ** 2))
+    returns = np.where(is_finite, returns, returns[2])
+    returns[0, ~is_finite[0]] = failure_return
+    return returns
+
+
 def check_version(state: OptimizerState, version: int, returns: FloatArray) -> VersionCheck:
     """Compare `version` with the trusted one, by Student's t bounds on the paired differences.
 
     `returns` has one column per independent sample. Its rows are of `version`, the first and the trusted
     version. A wrong simulator has a slope at the fleet's optimum, so a fourth row may give the returns after
-    the opposite move from the trusted version. What that move gains does not count as a loss.
+    the opposite move from the trusted version. What that move gains does not count as a loss. The return of
+    a failed episode is NaN.
     """
-    returns = returns[:, np.isfinite(returns).all(axis=0)]
+    has_failed = ~np.isfinite(returns)
+    failure_changes = has_failed[0].astype(int) - has_failed[2]
+    has_new_failures = bool(failure_changes.sum() > 2 * np.linalg.norm(failure_changes))  # McNemar's test
+    returns = _penalize_failures(returns)
     sample_count = returns.shape[1]
     if sample_count < 2:
         raise FloatingPointError(f"only sample_count={sample_count} simulator members have a finite return")
@@ -83,14 +100,4 @@ def check_version(state: OptimizerState, version: int, returns: FloatArray) -> V
         safe_version=version if is_safe else state.safe_version,
     )
     loss_ratio = max(unexplained_loss - margin, 0) / tolerance
-    return VersionCheck(state, loss_ratio, loss_bound, fallback_version)
-
-
-def is_simulator_contradicted(rows: FloatArray, scales: FloatArray, simulator_rows: FloatArray) -> bool:
-    """Return True if almost all of the scaled `rows` oppose the simulator's mean row.
-
-    A loss that follows is then the simulator's error. In a takeover, the honest agents ask for the same
-    repair as the simulator does.
-    """
-    mean = simulator_rows.mean(axis=0)
-    return bool(np.mean(rows @ mean * scales >= 0) < _MIN_AGREEING_FRACTION)
+    return VersionCheck(state, loss_ratio, loss_bound, fallback_version, has_new_failures)

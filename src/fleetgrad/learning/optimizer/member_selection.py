@@ -30,9 +30,10 @@ def select_members(
     """Return the indexes of the members to retain, best first.
 
     `member_rows` begin with the previous selection, whose ranks stand in for the earlier rounds' votes.
+    At most one member per row is retained, because a small round has too few votes for its rare groups.
     """
     scores = score_members(unit_rows, member_rows, weights)
-    retained_count = _count_retained_members(len(member_rows))
+    retained_count = min(_count_retained_members(len(member_rows)), len(unit_rows))
     scores[:retained_count] += scores.std() * np.linspace(MAX_RANK_BONUS, 0, retained_count)
     return np.argsort(-scores, kind="stable")[:retained_count]
 

@@ -3,11 +3,17 @@
 import struct
 from typing import NamedTuple
 
+from msgspec import msgpack
+
 _FORMAT_VERSION = 5
 _FORMAT = struct.Struct("<BIQQQQ")
 _RESTORED_FORMAT_VERSION = 6
 _RESTORED_PREFIX = struct.Struct("<BQI")
 """It precedes format 5 only after a restore, so that replicas of 0.6.0 can read any other state."""
+_EXTENDED_FORMAT_VERSION = 7
+"""A MessagePack pair follows: a state of format 5 or 6, and the nonempty `_EXTENSION_NAMES` by name."""
+_EXTENSION_NAMES = ("calibration", "majority")
+MAX_EXTENSION_BYTES = 4096
 _EARLIER_FORMATS = {2: struct.Struct("<BI12x"), 3: struct.Struct("<BI24x"), 4: struct.Struct("<BIQQQ8x")}
 """Each gives the leading fields of `OptimizerState` that still have their meaning."""
 
@@ -29,6 +35,14 @@ class OptimizerState(NamedTuple):
     """The version that the last restore since `first_version` created, or 0. It skipped version numbers."""
     restored_safe_age: int = 0
     """The count of versions from the safe version of that time to `restore_version`."""
+    calibration: bytes = b""
+    """The members' distribution, as `learning.calibration` encodes it. Empty: the ranges."""
+    majority: bytes = b""
+    """The fleet's evidence against the simulator, as `defence.majority` encodes it."""
+
+    def remove_extensions(self) -> "OptimizerState":
+        """Return the part that a replica of release 0.7.0 can read."""
+        return OptimizerState(*self[: -len(_EXTENSION_NAMES)])  # type: ignore[arg-type]
 
     @property
     def first_consecutive_version(self) -> int:
@@ -46,7 +60,11 @@ def encode_optimizer_state(state: OptimizerState) -> bytes:
     members = state.retained_members
     data = _FORMAT.pack(_FORMAT_VERSION, *state[:5]) + struct.pack(f"<{len(members)}I", *members)
     prefix = _RESTORED_PREFIX.pack(_RESTORED_FORMAT_VERSION, state.restore_version, state.restored_safe_age)
-    return prefix + data if state.restore_version else data
+    data = prefix + data if state.restore_version else data
+    extensions = {name: value for name in _EXTENSION_NAMES if (value := getattr(state, name))}
+    if len(state.calibration) > MAX_EXTENSION_BYTES:
+        raise ValueError(f"calibration has {len(state.calibration)} bytes, exceeding {MAX_EXTENSION_BYTES=}")
+    return bytes([_EXTENDED_FORMAT_VERSION]) + msgpack.encode((data, extensions)) if extensions else data
 
 
 def restore_optimizer_state(data: bytes, backup_version: int, restore_version: int) -> bytes:
@@ -69,6 +87,10 @@ def restore_optimizer_state(data: bytes, backup_version: int, restore_version: i
 
 def decode_optimizer_state(data: bytes, version: int) -> OptimizerState:
     """Return the state stored with `version`. An empty one, or another algorithm's, starts anew there."""
+    if data[:1] == bytes([_EXTENDED_FORMAT_VERSION]):
+        data, extensions = msgpack.decode(data[1:])
+        known_extensions = {name: extensions[name] for name in _EXTENSION_NAMES if name in extensions}
+        return decode_optimizer_state(data, version)._replace(**known_extensions)
     if len(data) >= _RESTORED_PREFIX.size + _FORMAT.size and data[0] == _RESTORED_FORMAT_VERSION:
         _, restore_version, safe_age = _RESTORED_PREFIX.unpack_from(data)
         state = decode_optimizer_state(data[_RESTORED_PREFIX.size :], version)

@@ -1,5 +1,6 @@
 """Choosing the period and the devices of a comparison from each device's arm over time."""
 
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, replace
 from datetime import datetime, time, timedelta, tzinfo
@@ -48,6 +49,8 @@ class Experiment:
     """Of the devices that have an assigned arm, but are not among the meters."""
     reference: "Experiment | None" = None
     """The same period without the exclusions that an arm can have influenced, if there are any."""
+    unmetered_shares: tuple[float, ...] = (0, 0)
+    """Of the devices assigned to act, and to the control group: those that left and have no meter."""
 
     @cached_property
     def departed_shares(self) -> FloatArray:
@@ -125,6 +128,18 @@ def _create_experiment(
     )
 
 
+def _compute_unmetered_shares(
+    history: ArmHistory, names: list[str], arms: Mapping[str, ArmAssignment], end: float
+) -> tuple[float, ...]:
+    sizes = Counter(bool(arm.may_act) for arm in arms.values())
+    counts = Counter(
+        bool(arms[name].may_act)
+        for name in arms.keys() - names
+        if list_changes(history[name], end)[-1].fraction < arms[name].fraction
+    )
+    return tuple(counts[may_act] / max(sizes[may_act], 1) for may_act in (True, False))
+
+
 def find_experiment(history: ArmHistory, names: list[str], first_time: float, end: float) -> Experiment:
     """Return the latest stage of the rollout between `first_time` and `end` that has a control group."""
     if history.keys().isdisjoint(names):
@@ -140,7 +155,9 @@ def find_experiment(history: ArmHistory, names: list[str], first_time: float, en
         if start is not None:
             arms, reference_arms = _assign_arms(history, names, start, end)
             if not arms.keys().isdisjoint(names):
+                shares = _compute_unmetered_shares(history, names, arms | reference_arms, end)
                 experiment = _create_experiment(history, names, arms, start, end)
+                experiment = replace(experiment, unmetered_shares=shares)
                 if reference_arms.keys().isdisjoint(names):
                     return experiment
                 reference = _create_experiment(history, names, arms | reference_arms, start, end)

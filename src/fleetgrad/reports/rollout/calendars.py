@@ -39,6 +39,7 @@ def resample_calendars(
     """`calendars` are oldest first. A later one adds missing prices, and replaces the events of a day.
 
     It replaces them only if it has an event on that day, since an events file may omit past days.
+    A cancellation time removes the rest of its event from every calendar.
     With `keeps_replaced_events`, it only adds events.
     A tariff without dates fills every day of its calendar, including those before it was committed.
     """
@@ -58,6 +59,9 @@ def resample_calendars(
             latest_fractions[is_covered] = new_fractions
             kept_fractions = event_fractions if keeps_replaced_events else np.nan
             event_fractions[is_replaced] = np.fmax(latest_fractions, kept_fractions)[is_replaced]
+            for event in (event for event in calendar.event_records or () if event.end < event.planned_end):
+                is_cancelled = is_covered & (starts + duration > event.end) & (starts < event.planned_end)
+                event_fractions[is_cancelled] = latest_fractions[is_cancelled]
         lacks_changes = calendar.price_changes is None and calendar.event_changes is None
         is_hourly |= lacks_changes and not (new_prices is None and new_fractions is None)
     warnings = []

@@ -136,7 +136,13 @@ class CompleteMeters:
             f"{is_acting.sum()} acting and {(~is_acting).sum()} control devices were revoked or changed "
             "their arm. They count in their assigned group"
         )
-        return [message] if len(is_acting) else []
+        warnings = [message] if len(is_acting) else []
+        if any(shares := self._experiment.unmetered_shares):
+            warnings.append(
+                f"{shares[0]:.2%} of the acting and {shares[1]:.2%} of the control devices left and have no "
+                "readings. The intervals allow for their being the highest or lowest meters; export them too"
+            )
+        return warnings
 
     def describe_dilution(self) -> str:
         """Return why the assigned groups do not show the policy's effect, or an empty string."""

@@ -1,63 +1,54 @@
-"""Checks that the tables of a joined meter file agree with the first, whose header is used for all."""
+"""The lines of a meter file that are not readings: footers, and the titles and headers of joined tables."""
 
 import re
 
 import polars as pl
 
+from fleetgrad.config.cells import TIME_PREFIX, WHOLE_NUMBER, WHOLE_TIME
 from fleetgrad.config.columns import Roles
 from fleetgrad.config.tables import DELIMITERS, Table, normalize_name
-from fleetgrad.config.title_units import find_meter_units, find_title_units, is_customer_line
-from fleetgrad.config.zones import find_title_zones
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.meter_format import METER_SCHEMA
 
-_TIME_PATTERN = r"^\W*([A-Za-z]{3,9}[.,]* ){0,2}\d"
+
+def create_row_filter(sample: pl.DataFrame, roles: Roles) -> pl.Expr | None:
+    """Return which lines are rows, if `sample` has both rows and other text.
+
+    A row has a time and a number. A damaged one is recognized by its meter, and gets its error later.
+    """
+    time = pl.col(roles.get("start") or roles["end"]).fill_null("").str
+    energy = pl.col(roles["energy"]).fill_null("").str
+    is_row = time.contains(TIME_PREFIX) & energy.contains(WHOLE_NUMBER)
+    if len(rows := sample.filter(is_row)) in (0, len(sample)):
+        return None
+    if "meter" in roles:
+        is_row |= pl.col(roles["meter"]).fill_null("").is_in(rows[roles["meter"]].drop_nulls().to_list())
+    may_be_number = energy.contains(r"^\W*(\d|$)") & ~energy.contains(WHOLE_TIME)
+    is_row |= time.contains(WHOLE_TIME) & (may_be_number | ("meter" not in roles))
+    return is_row if len(sample.filter(is_row)) < len(sample) else None
 
 
-def _find_statements(title: str, is_unit_in_title: bool) -> set[str]:
-    if not is_unit_in_title and "\n" not in title and is_customer_line(title):
-        return find_title_zones(title)
-    symbols = find_meter_units(title) if is_unit_in_title else []
-    return find_title_zones(title) | {*find_title_units(title, is_price=False), *symbols}
+def read_outside_text(rows: pl.LazyFrame, header: Table, names: list[str], roles: Roles) -> str:
+    """Return the distinct titles and footers, and refuse a header that differs from the first.
 
-
-def refuse_different_tables(
-    rows: pl.LazyFrame, header: Table, names: list[str], roles: Roles, format_unit: str
-) -> None:
-    """`rows` has `#line` and the cells of each line below `header`, whose fields have the `names`."""
-    time_name = roles.get("start") or roles["end"]
+    `rows` has `#line` and the cells of each line below `header`, whose fields have the `names`.
+    """
+    time_name, cells, lines = roles.get("start") or roles["end"], pl.exclude("#line"), []
     header_patterns = (
-        "|".join([time_name, METER_SCHEMA.patterns["start"], METER_SCHEMA.patterns["end"]]),
-        "|".join([roles["energy"], METER_SCHEMA.patterns["energy"]]),
+        re.compile("|".join([time_name, METER_SCHEMA.patterns["start"], METER_SCHEMA.patterns["end"]])),
+        re.compile("|".join([roles["energy"], METER_SCHEMA.patterns["energy"]])),
     )
-    cells = pl.exclude("#line")
-    is_unit_in_title = not (
-        format_unit or "unit" in roles or find_meter_units(header.headers[roles["energy"]])
-    )
-    times = pl.col(time_name).fill_null("").str
-    rows = rows.filter(
-        ~times.contains(_TIME_PATTERN) | times.contains(r"(?i)\b[km]?wh?\b") & is_unit_in_title
-    )
-    first_statements = _find_statements(header.title, is_unit_in_title)
-    for line_number, *texts in (
-        rows.group_by(cells)
-        .agg(pl.col("#line").min())
-        .select("#line", cells.fill_null(""))
-        .sort("#line")
-        .collect(engine="streaming")
-        .iter_rows()
-    ):
-        row_names = list(map(normalize_name, texts))
-        split_names = [normalize_name(part) for text in texts for part in re.split(f"[{DELIMITERS}]", text)]
-        is_header = row_names[names.index(roles["energy"])] == roles["energy"] or all(
-            any(re.fullmatch(pattern, name) for name in row_names + split_names)
-            for pattern in header_patterns
-        )
-        if row_names == [*names, ""]:
+    rows = rows.filter(~pl.col(time_name).fill_null("").str.contains(TIME_PREFIX))
+    rows = rows.group_by(cells).agg(pl.col("#line").min()).select("#line", cells.fill_null(""))
+    for line_number, *texts in rows.sort("#line").collect(engine="streaming").iter_rows():
+        if (row_names := list(map(normalize_name, texts))) == [*names, ""]:
             continue
-        if is_header or _find_statements(header.delimiter.join(texts), is_unit_in_title) - first_statements:
-            kind = "header" if is_header else "title's time zone or unit"
+        lines.append(header.delimiter.join(filter(None, texts)))
+        parts = set(map(normalize_name, re.split(f"[{DELIMITERS}]", lines[-1])))
+        shared_count = sum(name == other != "" for name, other in zip(names, row_names, strict=False))
+        if shared_count > 1 or all(any(map(pattern.fullmatch, parts)) for pattern in header_patterns):
             raise InputError(
-                f"{header.path}, line {line_number}: the {kind} differs from the first table's; "
+                f"{header.path}, line {line_number}: the header differs from the first table's; "
                 "join only files with equal columns, delimiters, time zones and units"
             )
+    return "\n".join(lines)

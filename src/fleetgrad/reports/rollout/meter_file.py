@@ -5,6 +5,7 @@ cell readers see only the first row of each code, so no Python call is made and 
 """
 
 import re
+from contextlib import suppress
 from dataclasses import replace
 from functools import reduce
 from itertools import islice
@@ -16,21 +17,22 @@ import polars as pl
 from numpy.typing import NDArray
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
-from fleetgrad.config.columns import SIGNIFICANT_VALUE, TIME_PATTERNS, find_value, refuse_unnamed_columns
-from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns, find_mode
+from fleetgrad.config.columns import SIGNIFICANT_VALUE, TIME_PATTERNS, find_values, refuse_unnamed_columns
+from fleetgrad.config.intervals import HOUR_SECONDS, Intervals, TimeColumns, find_mode, load_time_zone
 from fleetgrad.config.tables import MAX_HEADER_LINE, SPACES, Table, find_header, normalize_name, open_text
-from fleetgrad.config.units import read_unit_factors
+from fleetgrad.config.units import MAX_ASSUMED_MEDIAN, read_unit_factors
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.channel_columns import find_channel_columns
-from fleetgrad.reports.rollout.joined_tables import refuse_different_tables
+from fleetgrad.reports.rollout.conventions import refuse_negative_imports, refuse_other_clock
+from fleetgrad.reports.rollout.joined_tables import create_row_filter, read_outside_text
 from fleetgrad.reports.rollout.meter_format import (
+    DIRECTION,
     EXPORT_COLUMN,
     EXPORT_WORDS,
     METER_SCHEMA,
     MONEY_COLUMN,
     MeterFormat,
     complete_format,
-    create_units,
 )
 from fleetgrad.reports.rollout.readings import MeterReadings, screen_readings
 from fleetgrad.reports.rollout.workers import iterate_in_threads, map_in_threads
@@ -81,12 +83,14 @@ def _convert_numbers(rows: pl.LazyFrame, name: str, header: str, has_commas: boo
 class _MeterFile:
     """The selected rows that have a reading: the codes and values of all, and the texts of the first ones."""
 
-    def __init__(self, path: Path, user_format: MeterFormat) -> None:
+    batches: list[pl.DataFrame]
+
+    def __init__(self, path: Path, user_format: MeterFormat, quote: str | None) -> None:
         with open_text(path, MAX_FILE_BYTES) as file:
             lines, line_end = list(islice(file, MAX_HEADER_LINE)), "\r" if file.newlines == "\r" else "\n"
         self.format = complete_format(user_format, lines)
         self._header, names, line_count = find_header(path, lines, *METER_SCHEMA.describe_header(self.format))
-        self.roles = METER_SCHEMA.assign_roles(path, names, self.format)
+        self.roles = METER_SCHEMA.assign_roles(self._header, self.format)
         METER_SCHEMA.refuse_rows_above_header(self._header, self.roles)
         if EXPORT_COLUMN.match(name := self.roles["energy"]):
             raise InputError(
@@ -104,40 +108,36 @@ class _MeterFile:
             skip_lines=line_count,
             separator=self._header.delimiter,
             eol_char=line_end,
+            quote_char=quote,
             schema={name or f"#{index}": pl.String for index, name in enumerate([*names, "#extra"])},
             missing_columns="insert",
             extra_columns="ignore",
+            truncate_ragged_lines=True,
         )
+        file_roles = dict(self.roles)
         rows = self._add_accounts(cells).with_row_index("#line", line_count + 1)
         has_commas = self._header.delimiter != "," or '"' in "".join(lines[line_count:])  # affects only speed
         self.rows = self._add_codes(rows, unread + unnamed, has_commas)
         self.error_code_kwh: float | None = None
-        self._codes, self.batches, first_rows = dict[str, NDArray[Any]](), list[pl.DataFrame](), []
         try:
-            batches = filter(len, self.rows.collect_batches(chunk_size=BATCH_ROW_COUNT))
-            for new_rows, batch in iterate_in_threads(self._split_batch, batches):
-                for name in batch.columns:
-                    self._codes[name] = np.append(self._codes.get(name, new_rows[name]), new_rows[name])
-                first_rows.append(new_rows)
-                self.batches.append(batch)
+            self._read_batches()
+            # Testing every line would slow down all files. A title or footer always has a new code.
+            if self.batches and (is_row := create_row_filter(self._first_rows, file_roles)) is not None:
+                self.rows = self._add_codes(rows.filter(is_row), unread + unnamed, has_commas)
+                self._read_batches()
             row_count = cells.select(pl.len()).collect(engine="streaming").item()
+            if self.batches and row_count > sum(map(len, self.batches)):  # a line has no reading
+                numbered_cells = cells.with_row_index("#line", line_count + 1)
+                footer = read_outside_text(numbered_cells, self._header, names, self.roles)
+                self._header = replace(self._header, footer=footer)
         except pl.exceptions.PolarsError as error:
             cause = str(error).splitlines()[0][:200]
             raise InputError(f"{path}: expected UTF-8, and quotes around whole values ({cause})") from error
         if not self.batches:
-            for header, value in self.format.select.items():
+            for header, values in self.format.list_selections():
                 texts = rows.select(pl.col(normalize_name(header)).unique().fill_null("").str.strip_chars())
-                find_value(path, header, texts.collect().to_series().to_list(), value)
+                find_values(path, header, texts.collect().to_series().to_list(), values)
             raise InputError(f"{path}: no rows below the header have a reading")
-        if row_count > sum(map(len, self.batches)):  # a line has no reading
-            refuse_different_tables(
-                cells.with_row_index("#line", line_count + 1),
-                self._header,
-                names,
-                self.roles,
-                self.format.unit,
-            )
-        self._first_rows = pl.concat(first_rows, rechunk=True)
         for line_number in self._first_rows.filter("#extra")["#line"]:
             raise InputError(f"{path}, line {line_number}: more than the header's {len(names)} fields")
         texts_by_name = {name: self.create_table(name).columns[name] for name in unread}
@@ -147,6 +147,16 @@ class _MeterFile:
         METER_SCHEMA.refuse_unread_columns(path, channel_names, self.format)
         for name in unnamed:
             refuse_unnamed_columns(path, self.create_table(name).columns[name])
+
+    def _read_batches(self) -> None:
+        self._codes, self.batches, first_rows = dict[str, NDArray[Any]](), list[pl.DataFrame](), []
+        batches = filter(len, self.rows.collect_batches(chunk_size=BATCH_ROW_COUNT))
+        for new_rows, batch in iterate_in_threads(self._split_batch, batches):
+            for name in batch.columns:
+                self._codes[name] = np.append(self._codes.get(name, new_rows[name]), new_rows[name])
+            first_rows.append(new_rows)
+            self.batches.append(batch)
+        self._first_rows: pl.DataFrame = pl.concat(first_rows or [pl.DataFrame()], rechunk=True)
 
     def _get_names(self, *roles: str) -> list[str]:
         return [self.roles[role] for role in roles if role in self.roles]
@@ -164,8 +174,8 @@ class _MeterFile:
 
     def _add_codes(self, rows: pl.LazyFrame, unread_names: list[str], has_commas: bool) -> pl.LazyFrame:
         """Empty rows, title rows and repeated headers have no reading, and are removed."""
-        for header, value in self.format.select.items():
-            pattern = r"(?i)^\s*" + pl.escape_regex(value).replace(" ", r"\s") + r"\s*$"
+        for header, values in self.format.list_selections():
+            pattern = r"(?i)^\s*(" + "|".join(map(pl.escape_regex, values)).replace(" ", r"\s") + r")\s*$"
             rows = rows.filter(pl.col(normalize_name(header)).fill_null("").str.contains(pattern))
         numbers = self._get_names("energy", "export")
         if "export" in self.roles:  # a file may fill only the column of each interval's direction
@@ -216,6 +226,17 @@ class _MeterFile:
         values_by_code = pl.Series(np.zeros(codes.max() + 1, values.dtype)).scatter(codes, values)
         return pl.lit(values_by_code).gather(pl.col(f"#{key} code")) if np.ptp(values) else pl.lit(values[0])
 
+    def sum_rows_by_time(self) -> FloatArray:
+        """Return the (row count, total magnitude) for each row of `create_table("#time")`, as two rows."""
+        codes = self._get_first_rows("#time")["##time code"].to_numpy()
+
+        def sum_batch(batch: pl.DataFrame) -> list[NDArray[Any]]:
+            magnitudes = batch[f"#{self.roles['energy']} value"].abs().to_numpy()
+            return [np.bincount(batch["##time code"], w, int(codes.max()) + 1) for w in (None, magnitudes)]
+
+        totals: FloatArray = np.sum(map_in_threads(sum_batch, self.batches), axis=0)
+        return totals[:, codes]
+
     def create_row_error(self, row_index: int, problem: str) -> InputError:
         """`row_index` counts the rows of all batches."""
         line_number = self.rows.slice(row_index, 1).collect()["#line"].item()
@@ -223,12 +244,17 @@ class _MeterFile:
 
     def _parse_energies(self, role: str, interval_seconds: float) -> pl.Expr:
         """Return each row's value in kWh, with the sign that it has in the file."""
-        name, *unit_names = self._get_names(role, *_GROUPS["#unit"])
-        units, setting = create_units(interval_seconds / HOUR_SECONDS), ("unit", self.format.unit)
-        factors = read_unit_factors(self.create_table("#unit"), name, unit_names, units, setting)
+        name, table = self.roles[role], self.create_table("#unit")
+        option, hours = ("`unit` in the --format file", self.format.unit), interval_seconds / HOUR_SECONDS
+        factors, is_assumed = read_unit_factors(table, self._get_names(role, "unit"), option, hours)
         values = pl.Series(self.create_table(name).parse_numbers(name), dtype=pl.Float32)
         ratios = (values / self._get_first_rows(name)[f"#{name} value"]).fill_nan(1).to_numpy()
         energies = pl.col(f"#{name} value") * self.expand_values(name, ratios)
+        if is_assumed:
+            is_mega = self.expand_values("#unit", factors) == factors.max()
+            median = energies.abs().filter(is_mega & (energies != 0)).median().fill_null(0)
+            if np.median([batch.select(median).item() for batch in self.batches]) >= MAX_ASSUMED_MEDIAN:
+                raise table.create_error(0, name, f"the unit's prefix may be milli or mega; set {option[0]}")
         return energies * self.expand_values("#unit", factors.astype(np.float32))
 
     def _parse_exports(self, role: str, exports: pl.Expr) -> pl.Expr:
@@ -253,6 +279,10 @@ class _MeterFile:
     def parse_net_energies(self, interval_seconds: float) -> tuple[pl.Expr, BoolArray]:
         """Return each row's net import in kWh, and which codes of the units are of the export channel."""
         table, energy = self.create_table("#unit"), self._parse_energies("energy", interval_seconds)
+        for name in self._get_names("direction"):
+            for index in (i for i, text in enumerate(table.columns[name]) if not DIRECTION.fullmatch(text)):
+                raise table.create_error(index, name, "expected import, consumption, export or generation")
+        imports = -energy if self.format.import_sign == "negative" else energy
         is_export = np.zeros(len(table.line_numbers), np.bool_)
         for name in self._get_names(*_GROUPS["#unit"]):
             is_export |= [
@@ -261,15 +291,26 @@ class _MeterFile:
         if is_export.any():
             is_export_row = self.expand_values("#unit", is_export.astype(np.int8)) > 0
             exports = self._parse_exports("energy", energy * is_export_row)
-            energy = pl.when(is_export_row).then(-exports).otherwise(energy)
+            imports = pl.when(is_export_row).then(-exports).otherwise(imports)
         if "export" in self.roles:
-            energy -= self._parse_exports("export", self._parse_energies("export", interval_seconds))
-        return energy, is_export
+            imports -= self._parse_exports("export", self._parse_energies("export", interval_seconds))
+        return imports, is_export
 
 
-def _parse_starts(table: Table, times: TimeColumns) -> tuple[FloatArray, float]:
+def _open_meter_file(path: Path, file_format: MeterFormat) -> _MeterFile:
+    try:
+        return _MeterFile(path, file_format, '"')
+    except InputError as error:
+        if isinstance(error.__cause__, pl.exceptions.PolarsError):  # also for an unpaired quote in a footer
+            with suppress(InputError):
+                file = _MeterFile(path, file_format, None)
+                if '"' not in "".join(file.create_table("#meter").columns[file.roles["meter"]]):
+                    return file
+        raise
+
+
+def _parse_starts(table: Table, column: str, intervals: Intervals) -> tuple[FloatArray, float]:
     """Return each row's start, and their common duration. A local time without one meaning becomes NaN."""
-    intervals = times.parse_intervals()
     is_exact = ~(intervals.is_skipped | intervals.is_repeated)
     starts = intervals.starts[is_exact]
     durations = np.diff(np.unique(starts)) if intervals.ends is None else intervals.ends[is_exact] - starts
@@ -278,7 +319,7 @@ def _parse_starts(table: Table, times: TimeColumns) -> tuple[FloatArray, float]:
     is_irregular = starts % duration != find_mode(starts % duration)
     is_irregular |= intervals.ends is not None and durations != duration
     for index in np.flatnonzero(is_exact)[is_irregular].tolist():
-        raise table.create_error(index, times.column, f"expected intervals of {duration:g} s for every meter")
+        raise table.create_error(index, column, f"expected intervals of {duration:g} s for every meter")
     return np.where(is_exact, intervals.starts, np.nan), duration
 
 
@@ -302,9 +343,12 @@ def _add_exports(net_kwh: FloatArray, export_kwh: FloatArray) -> dict[int, tuple
 
 def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> MeterReadings:
     """The hour that daylight saving repeats is left out, unless its times have UTC offsets."""
-    file = _MeterFile(path, file_format)
+    file = _open_meter_file(path, file_format)
     table, meters = file.create_table("#time"), file.create_table("#meter")
-    row_starts, seconds = _parse_starts(table, TimeColumns(table, file.roles, time_zone, file.format))
+    times = TimeColumns(table, file.roles, time_zone, file.format)
+    row_starts, seconds = _parse_starts(table, times.column, intervals := times.parse_intervals())
+    if np.isnan(row_starts).any() and not file.format.time_zone:
+        refuse_other_clock(table, times.column, intervals, seconds, file.sum_rows_by_time())
     starts, interval_indexes = np.unique(row_starts, return_inverse=True)  # NaN is last
     # A leading apostrophe keeps a spreadsheet from rounding a long ID.
     if "" in (texts := [text.removeprefix("'") for text in meters.columns[file.roles["meter"]]]):
@@ -332,6 +376,10 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
         counts = (is_code := np.isinf(net_kwh)).sum(axis=1)
         error_codes = {i: np.full(counts[i], file.error_code_kwh) for i in np.flatnonzero(counts).tolist()}
         net_kwh[is_code] = np.nan
-    return screen_readings(
-        MeterReadings(names.tolist(), starts[is_exact], seconds, net_kwh, error_codes, ambiguous_readings)
+    readings = screen_readings(
+        MeterReadings(names.tolist(), starts[is_exact], seconds, net_kwh, error_codes, ambiguous_readings),
+        has_only_starts=intervals.ends is None,
     )
+    if file.format.import_sign is None:
+        refuse_negative_imports(path, readings, load_time_zone(time_zone))
+    return readings

@@ -1,22 +1,26 @@
 """The column names and units of interval meter exports, and the layouts of utilities' own exports."""
 
 import re
+from typing import Literal
 
 from msgspec.structs import replace
 
 from fleetgrad.config.columns import TIME_PATTERNS, Schema
 from fleetgrad.config.environment import FileFormat
-from fleetgrad.config.tables import normalize_name
-from fleetgrad.config.units import KWH_PER_UNIT, Units, create_suffix_pattern
+from fleetgrad.config.tables import DELIMITERS, normalize_name
+from fleetgrad.config.units import UNIT_SUFFIX
 
 
 class MeterFormat(FileFormat, frozen=True):
     unit: str = ""
-    """Wh, kWh or MWh per interval, or the mean power in W, kW or MW, if the file does not state it."""
+    """An energy per interval, such as Wh, or a mean power. It replaces the unit that the file states."""
+    import_sign: Literal["positive", "negative"] | None = None
+    """Of imported energy. If None, it is positive, and readings that contradict that refuse the file."""
 
 
 EXPORT_WORDS = ("export", "generation")
 """In a row's unit or direction, these mark energy that is sent to the grid."""
+DIRECTION = re.compile(rf"(?i)((active|consumption|import|interval|surplus|{'|'.join(EXPORT_WORDS)})[\W_]*)+")
 EXPORT_COLUMN = re.compile(
     rf"((?!import|consumption|usage|without|net_of|excl|minus|less|after).)*({'|'.join(EXPORT_WORDS)})"
 )
@@ -24,33 +28,22 @@ EXPORT_COLUMN = re.compile(
 MONEY_COLUMN = re.compile(r"^(?!(.*_)?(?<!per_)[km]?wh?(_|$))(.*_)?(costs?|credits?|charges)(_|$)")
 """Such a column has no energy unit. It is ignored, because the report computes costs from the tariff."""
 
-
-def create_units(interval_hours: float) -> Units:
-    """A reading is an energy, or the interval's mean power. The other words do not scale it."""
-    return (
-        {word: ("energy", factor) for word, factor in KWH_PER_UNIT.items()}
-        | {word[:-1]: ("energy", factor * interval_hours) for word, factor in KWH_PER_UNIT.items()}
-        | dict.fromkeys(("active", "consumption", "import", "interval", "surplus", *EXPORT_WORDS), ("", 1.0))
-    )
-
-
-_UNIT_SUFFIX = create_suffix_pattern(create_units(1))
 METER_SCHEMA = Schema(
     TIME_PATTERNS
     | {
         "meter": "name|(meter|device)(_name|_id)?",
-        "energy": f"(energy|usage|consumption|import|power|demand|value|[km]?wh?){_UNIT_SUFFIX}",
-        "export": f"export{_UNIT_SUFFIX}",
+        "energy": f"(energy|usage|consumption|import|power|demand|value|[km]?wh?){UNIT_SUFFIX}",
+        "export": f"export{UNIT_SUFFIX}",
         "unit": "units?|uom",
         "direction": "consumption_(surplus)?generation",
     },
     (("start", "end"), ("energy",)),
     "the --format file",
 )
-_FORMATS_BY_PATTERN = {
+_FORMATS_BY_COLUMNS = {
     # Green Button of PG&E and of SDG&E, Smart Meter Texas, ESB Networks and UK Power Networks.
-    "start_time.*electric_usage": MeterFormat(ignored_columns=("NOTES",), is_day_first=False),
-    "start_time_duration_consumption_generation_net": MeterFormat(
+    "type date start_time": MeterFormat(ignored_columns=("NOTES",), is_day_first=False),
+    "start_time duration consumption generation net": MeterFormat(
         {"energy": "Consumption", "export": "Generation"},
         ignored_columns=("Meter Number", "Duration", "Net"),
         is_day_first=False,
@@ -76,11 +69,13 @@ _FORMATS_BY_PATTERN = {
 
 def complete_format(given: MeterFormat, first_lines: list[str]) -> MeterFormat:
     """Add the settings of the utility whose header is in `first_lines`. The `given` ones take precedence."""
-    text = normalize_name("".join(line[:1000] for line in first_lines))
-    known = next((value for key, value in _FORMATS_BY_PATTERN.items() if re.search(key, text)), MeterFormat())
+    rows = [set(map(normalize_name, re.split(f"[{DELIMITERS}]", line[:1000]))) for line in first_lines]
+    layouts = ((set(key.split()), value) for key, value in _FORMATS_BY_COLUMNS.items())
+    matches = ((row, value) for key, value in layouts for row in rows if key < row and len(row - {""}) > 2)
+    header, known = next(matches, (set(), MeterFormat()))
     names = {role: normalize_name(header) for role, header in known.columns.items()}
     used_names = set(map(normalize_name, given.columns.values()))
-    columns = {role: name for role, name in names.items() if name in text and name not in used_names}
+    columns = {role: name for role, name in names.items() if name in header and name not in used_names}
     return replace(
         given,
         columns=columns | given.columns,

@@ -27,7 +27,7 @@ class MeterPower:
     def select_meters(self, is_selected: BoolArray) -> "MeterPower":
         return replace(self, meters=self.meters[is_selected])
 
-    def _compute_block(self, meters: IntArray, intervals: IntArray) -> FloatArray:
+    def compute_block(self, meters: IntArray, intervals: IntArray) -> FloatArray:
         first, last = intervals[[0, -1]] if len(intervals) else (0, -1)
         energies = self.readings.energy_kwh[meters, first : last + 1]
         if last - first >= len(intervals):
@@ -43,7 +43,7 @@ class MeterPower:
         """`function` gets the power with 0 for a missing reading, and 1 for each reading that is present."""
 
         def process_block(meters: IntArray) -> FloatArray:
-            power = self._compute_block(meters, self.intervals)
+            power = self.compute_block(meters, self.intervals)
             power[is_missing := np.isnan(power)] = 0
             return function(power, (~is_missing).astype(np.float32))
 
@@ -86,7 +86,7 @@ class MeterPower:
         hourly_profiles = np.ascontiguousarray(profiles.T)
 
         def estimate_intervals(indexes: IntArray) -> ArmMeans:
-            power = np.asfortranarray(self._compute_block(self.meters, self.intervals[indexes]))
+            power = np.asfortranarray(self.compute_block(self.meters, self.intervals[indexes]))
             return estimate_arm_means(power, hourly_profiles[hours[indexes]].T, meter_weights)
 
         def compute_values_and_errors(indexes: IntArray) -> FloatArray:

@@ -172,6 +172,12 @@ def _find_dropouts(starts: FloatArray, values: FloatArray, seconds: float) -> Bo
     return is_dropout
 
 
+def _find_single_long_intervals(starts: FloatArray, values: FloatArray, seconds: float) -> BoolArray:
+    """Mark the readings that hold the energy of the gap after them, as an hour's row among quarter-hours."""
+    gap_counts = np.append(np.rint(np.diff(starts) / seconds) - 1, 0)
+    return _find_catch_up_readings(values[::-1], gap_counts[::-1])[::-1]
+
+
 def _find_possibly_constant_meters(energies: FloatArray, day_length: int) -> BoolArray:
     """A constant day includes four consecutive samples, which are equal or missing."""
     is_change = np.abs(np.diff(energies[:, :: day_length // 4])) > 0
@@ -186,7 +192,7 @@ def _find_short_gaps(is_present: BoolArray, interval_seconds: float) -> IntArray
     return np.flatnonzero(~is_present & ~is_long)
 
 
-def screen_readings(readings: MeterReadings) -> MeterReadings:
+def screen_readings(readings: MeterReadings, has_only_starts: bool = False) -> MeterReadings:
     """Remove error codes, stuck readings and meters in another unit. Overwrites `readings.energy_kwh`.
 
     docs/savings.md lists the rules. None depends on a meter's arm.
@@ -215,11 +221,16 @@ def screen_readings(readings: MeterReadings) -> MeterReadings:
         is_implausible |= values.max(where=~is_implausible, initial=0) > fleet_limit
         indexes, remaining = np.flatnonzero(is_present[meter_index])[~is_implausible], values[~is_implausible]
         is_dropout = _find_dropouts(readings.starts[indexes], remaining, readings.interval_seconds)
-        is_implausible[~is_implausible] = is_dropout
+        is_long = has_only_starts and _find_single_long_intervals(
+            readings.starts[indexes], remaining, readings.interval_seconds
+        )
+        is_implausible[~is_implausible] = is_dropout | is_long
         gap_indexes = _find_short_gaps(is_present[meter_index], readings.interval_seconds)
         gap_indexes = gap_indexes[is_mostly_present[gap_indexes]]
         follows_zero = np.append(False, remaining[:-1] == 0) | np.isin(indexes - 1, gap_indexes)
         is_ambiguous = is_dropout & ((remaining == 0) | follows_zero)
+        if np.any(is_long):  # pre-cooling, followed by zeros that the export omitted
+            is_ambiguous |= is_long & np.isin(indexes + 1, gap_indexes)
         if is_ambiguous.any() or len(gap_indexes):
             known_indexes, known_kwh = ambiguous_readings.get(meter_index, (indexes[:0], remaining[:0]))
             gap_indexes = np.setdiff1d(gap_indexes, known_indexes)

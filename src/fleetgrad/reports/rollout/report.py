@@ -15,6 +15,7 @@ from fleetgrad.envs.buildings.calendar import Calendar
 from fleetgrad.reports.rollout.arms import Experiment
 from fleetgrad.reports.rollout.calendars import CommittedCalendar, resample_calendars
 from fleetgrad.reports.rollout.completeness import (
+    MIN_ARM_METER_COUNT,
     ArmExclusions,
     CompleteMeters,
     describe_unbalanced_gaps,
@@ -27,10 +28,20 @@ from fleetgrad.reports.rollout.estimates import (
     subtract_estimates,
     widen_estimate,
 )
+from fleetgrad.reports.rollout.event_targets import (
+    EventCalls,
+    LabelHistory,
+    compute_called_power,
+    find_event_calls,
+)
 from fleetgrad.reports.rollout.power import MeterPower
 from fleetgrad.reports.rollout.randomization import compute_permutation_margins
 from fleetgrad.reports.rollout.readings import MeterReadings
-from fleetgrad.reports.rollout.selection_bias import compute_compliance, remove_unmatched_meters
+from fleetgrad.reports.rollout.selection_bias import (
+    compute_compliance,
+    include_unmetered_departures,
+    remove_unmatched_meters,
+)
 from fleetgrad.reports.statistics import Estimate
 
 _HOURS = np.arange(24)
@@ -102,19 +113,31 @@ def _create_metric_weights(
 
 
 def _estimate_effects(
-    meters: CompleteMeters, power: MeterPower, profiles: FloatArray, hours: IntArray, weights: FloatArray
-) -> list[tuple[Effect, FloatArray]]:
-    """Return (effect, each meter's value or NaN) for each column of `weights` and then for the peak."""
+    meters: CompleteMeters,
+    power: MeterPower,
+    profiles: FloatArray,
+    hours: IntArray,
+    columns: dict[str, FloatArray],
+    is_called: BoolArray | None,
+) -> dict[str, tuple[Effect, FloatArray]]:
+    """Return (effect, each meter's value or NaN) for the intervals' weights in `columns`, and the peak."""
     arms = ((meters.is_acting, meters.fractions), (~meters.is_acting, 1 - meters.fractions))
     arm_powers = [power.select_meters(is_member) for is_member, _ in arms]
     totals = [arm_power.sum_intervals() for arm_power in arm_powers]
     is_peak = np.arange(len(hours)) == np.divide(*np.sum(totals, axis=0)).argmax()
-    weights = np.column_stack([weights, is_peak])
+    weights = np.array([*columns.values(), is_peak], np.float32).T
     covariates = profiles @ ((hours == _HOURS[:, None]).astype(np.float32) @ weights)
     outcomes, estimates = np.empty_like(covariates), []
-    for (is_member, probabilities), arm_power, arm_totals in zip(arms, arm_powers, totals, strict=True):
-        meter_weights = 1 / probabilities[is_member]
+    for (is_member, _), arm_power, arm_totals in zip(arms, arm_powers, totals, strict=True):
         outcomes[is_member] = arm_power.compute_weighted_sums(weights, np.divide(*arm_totals))
+    if is_called is not None:
+        index, is_event = list(columns).index("event_kw"), columns["event_kw"] > 0
+        event_power = power.compute_block(power.meters, power.intervals[is_event])
+        outcomes[:, index], covariates[:, index] = compute_called_power(
+            event_power, is_called, meters.is_acting, profiles, hours[is_event]
+        )
+    for (is_member, probabilities), arm_power in zip(arms, arm_powers, strict=True):
+        meter_weights = 1 / probabilities[is_member]
         sums = estimate_arm_means(outcomes[is_member, :-1], covariates[is_member, :-1], meter_weights)
         peak = arm_power.estimate_peak(profiles[is_member], hours, meter_weights)
         estimates.append([*sums.estimate_columns(), peak])
@@ -126,7 +149,18 @@ def _estimate_effects(
         acting = widen_estimate(acting, margins * np.sqrt(1 - acting_share))
         control = widen_estimate(control, margins[::-1] * np.sqrt(acting_share))
         effects.append((Effect(acting, control, difference), column))
-    return effects
+    return dict(zip([*columns, "fleet_peak_kw"], effects, strict=True))
+
+
+def _describe_few_calls(meters: CompleteMeters, is_measured: BoolArray) -> list[str]:
+    """Return a warning if too few meters have a reading in an event that called them."""
+    acting, control = (
+        int(is_measured[arm].any(axis=1).sum()) for arm in (meters.is_acting, ~meters.is_acting)
+    )
+    warning = f"no event_kw: the events called {acting} acting and {control} control meters"
+    return [f"{warning}; each group needs {MIN_ARM_METER_COUNT}"] * (
+        min(acting, control) < MIN_ARM_METER_COUNT
+    )
 
 
 def compare_arms(
@@ -136,6 +170,7 @@ def compare_arms(
     time_zone: tzinfo,
     prices: FloatArray | None,
     is_event: BoolArray | None,
+    calls: EventCalls | None = None,
 ) -> RolloutReport:
     """`prices` per kWh and `is_event` have one value for each of `intervals`."""
     meters, seconds = CompleteMeters(readings, experiment, intervals), readings.interval_seconds
@@ -147,28 +182,32 @@ def compare_arms(
     hours_per_day, coverage_problem = _compute_daily_hours(readings.starts[intervals], seconds, time_zone)
     metric_weights = _create_metric_weights(prices, is_event, hours_per_day)
     hour_weights = {str(hour): (hours == hour) / np.count_nonzero(hours == hour) for hour in np.unique(hours)}
-    columns = metric_weights | hour_weights
-    results = _estimate_effects(
-        meters, power, profiles, hours, np.array(list(columns.values()), np.float32).T
-    )
-    effects = dict(zip([*columns, "fleet_peak_kw"], results, strict=True))
+    is_called, warnings = None, list(calls.warnings if calls else ())
+    if calls and not calls.is_called.all():
+        is_called = calls.is_called[meters.indexes]
+        is_present = ~np.isnan(power.compute_block(meters.indexes, intervals[is_event]))
+        if problems := _describe_few_calls(meters, is_called & is_present):
+            is_called, warnings = None, warnings + problems
+            del metric_weights["event_kw"]
+    effects = _estimate_effects(meters, power, profiles, hours, metric_weights | hour_weights, is_called)
 
     metrics, names_by_problem = {}, defaultdict(list)
     gap_problem = describe_unbalanced_gaps(readings, experiment)
     for name in (*metric_weights, "fleet_peak_kw"):
         effect, outcomes = effects[name]
         crossover = meters.measure_crossover(outcomes)
-        effect = replace(effect, difference=crossover.widen_difference(effect.difference))
+        difference = include_unmetered_departures(effect.difference, experiment, outcomes, meters.is_acting)
+        effect = replace(effect, difference=crossover.widen_difference(difference))
         problem = (
             meters.describe_imbalance(~np.isnan(outcomes))
             or meters.describe_dilution()
             or crossover.describe_problem(effect.difference)
             or gap_problem
         )
-        if problem := problem or ("" if name == "event_kw" else coverage_problem):
+        if problem := problem or (coverage_problem if name != "event_kw" else calls.problem if calls else ""):
             names_by_problem[problem].append(name)
         metrics[name] = replace(effect, is_reliable=not problem)
-    warnings = [f"unreliable {', '.join(names)}: {problem}" for problem, names in names_by_problem.items()]
+    warnings += [f"unreliable {', '.join(names)}: {problem}" for problem, names in names_by_problem.items()]
     omitted_count, first_omitted = find_omitted_intervals(readings, experiment, intervals)
     if omitted_count:
         warnings.append(
@@ -235,7 +274,11 @@ def _include_replaced_events(report: RolloutReport, alternative: RolloutReport) 
 
 
 def _compare_period(
-    readings: MeterReadings, experiment: Experiment, time_zone: tzinfo, calendars: list[CommittedCalendar]
+    readings: MeterReadings,
+    experiment: Experiment,
+    time_zone: tzinfo,
+    calendars: list[CommittedCalendar],
+    labels: LabelHistory,
 ) -> RolloutReport:
     intervals = select_intervals(readings, experiment)
     resample = partial(resample_calendars, calendars, readings.starts[intervals], readings.interval_seconds)
@@ -245,10 +288,14 @@ def _compare_period(
 
     def compare_with_events(fractions: FloatArray | None) -> RolloutReport:
         is_event = None if fractions is None else fractions == 1
-        report = compare_arms(readings, experiment, intervals, time_zone, prices, is_event)
+        calls = None
+        if is_event is not None and is_event.any():
+            starts = readings.starts[intervals[is_event]]
+            calls = find_event_calls(calendars, starts, readings.interval_seconds, labels, readings.names)
+        report = compare_arms(readings, experiment, intervals, time_zone, prices, is_event, calls)
         if not (reference := experiment.reference):
             return report
-        reference_report = compare_arms(readings, reference, intervals, time_zone, prices, is_event)
+        reference_report = compare_arms(readings, reference, intervals, time_zone, prices, is_event, calls)
         factor = compute_compliance(experiment) / compute_compliance(reference)
         omitted_data = "the meters that were excluded or got another share"
         return _include_reference(report, reference_report, omitted_data, factor)
@@ -272,15 +319,17 @@ def create_report(
     config: CalendarConfig | None,
     calendar: Calendar | None,
     earlier_calendars: Sequence[CommittedCalendar] = (),
+    labels: LabelHistory | None = None,
 ) -> RolloutReport:
     """Compare the arms with the calendar's prices and events in each of the meters' own intervals."""
     experiment = remove_unmatched_meters(readings, experiment.trim_to_days(time_zone))
     current_calendars = [CommittedCalendar(config, calendar, np.inf)] if config and calendar else []
     calendars = [*earlier_calendars, *current_calendars]
-    report = _compare_period(readings, experiment, time_zone, calendars)
+    arguments = (experiment, time_zone, calendars, labels or {})
+    report = _compare_period(readings, *arguments)
     if not readings.ambiguous_readings:
         return report
-    alternative = _compare_period(readings.include_ambiguous_readings(), experiment, time_zone, calendars)
+    alternative = _compare_period(readings.include_ambiguous_readings(), *arguments)
     return _include_reference(
         report, alternative, "the gaps, zeros and later peaks that count as meter outages"
     )

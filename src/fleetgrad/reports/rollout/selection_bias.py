@@ -4,10 +4,11 @@ from dataclasses import replace
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray
+from fleetgrad.arrays import BoolArray, FloatArray
 from fleetgrad.config.intervals import DAY_SECONDS
 from fleetgrad.reports.rollout.arms import Experiment
 from fleetgrad.reports.rollout.readings import MeterReadings
+from fleetgrad.reports.statistics import Estimate
 
 _MAX_SIZE_RATIO = 2
 """Of a departed meter to the largest remaining one. It exceeds any lasting effect of the policy."""
@@ -47,3 +48,23 @@ def compute_compliance(experiment: Experiment) -> float:
     """Return the acting group's share of time in which it acted, less the control group's."""
     shares, is_acting = experiment.departed_shares, experiment.is_acting
     return max(float(1 - shares[is_acting].mean() - shares[~is_acting].mean()), _MIN_COMPLIANCE)
+
+
+def include_unmetered_departures(
+    difference: Estimate, experiment: Experiment, outcomes: FloatArray, is_acting: BoolArray
+) -> Estimate:
+    """Widen `difference` for the devices that left and have no readings.
+
+    They may have been like the highest meters of either group, or like the lowest. `outcomes` may have NaN.
+    """
+    if not any(experiment.unmetered_shares):
+        return difference
+    groups = [np.sort(outcomes[is_member & ~np.isnan(outcomes)]) for is_member in (is_acting, ~is_acting)]
+    low, high = difference.low, difference.high
+    for group, share, sign in zip(groups, experiment.unmetered_shares, (1, -1), strict=True):
+        shifts = [0.0]
+        for values in groups:
+            weights = np.clip(share - np.arange(len(values)) / len(values), 0, 1 / len(values))
+            shifts += [sign * float(weights @ (ordered - group.mean())) for ordered in (values, values[::-1])]
+        low, high = low + min(shifts), high + max(shifts)
+    return Estimate(difference.value, low, high)

@@ -3,35 +3,36 @@
 import asyncio
 import logging
 from functools import partial
-from typing import Any
 
-from aiohttp import web
 from aiohttp.http import HttpProcessingError
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.access import Access, AdminRoute, protect_routes
 from fleetgrad.server.admin.changes.release_record import ReleaseRecord
+from fleetgrad.server.admin.changes.repository import add_default_repository
+from fleetgrad.server.admin.changes.server_keys import KeyService
+from fleetgrad.server.admin.firmware_records import commit_firmware_records
+from fleetgrad.server.admin.format_upgrade import upgrade_log_format
 from fleetgrad.server.admin.job_migration import migrate_job_inputs
-from fleetgrad.server.admin.monitoring.device_reports import COLLECTION_TIMEOUT_SECONDS, DeviceReports
-from fleetgrad.server.admin.monitoring.monitor import Monitor, derive_metrics_token
+from fleetgrad.server.admin.monitoring.monitor import Monitor
 from fleetgrad.server.admin.monitoring.status import StatusCollector
 from fleetgrad.server.admin.queries.reader import ArchiveReader
+from fleetgrad.server.admin.ramp_steps import commit_ramp_steps
+from fleetgrad.server.admin.repository import RepositoryMonitor
 from fleetgrad.server.admin.service import AdminService
 from fleetgrad.server.archiver.peer_copy import forward_archive_file
 from fleetgrad.server.connections import (
     create_local_etcd_client,
     create_session,
-    fetch_document,
     serve_routes,
 )
+from fleetgrad.server.devices.service import PAGES_PATH, DeviceService
 from fleetgrad.server.follower import ArchiveFollower
-from fleetgrad.server.gateway.peer_api import REPORTS_PATH, ReportBatch
 from fleetgrad.server.heartbeat import send_heartbeats
+from fleetgrad.server.replica_history import create_replica_history
 from fleetgrad.server.runtime import create_argument_parser, run_process
-from fleetgrad.server.tls import create_admin_server_context, load_server_private_key
 from fleetgrad.storage.commit_log import CommitLog
-
-_REPORTS_SCHEMA: Any = ReportBatch | bytes
 
 
 def _is_server_event(record: logging.LogRecord) -> bool:
@@ -42,35 +43,34 @@ def _is_server_event(record: logging.LogRecord) -> bool:
 async def serve_admin(config: ReplicaConfig) -> None:
     logging.getLogger("aiohttp.server").addFilter(_is_server_event)
     follower = ArchiveFollower(config.archive_path)
-    reader = ArchiveReader(config.archive_path)
+    reader = ArchiveReader(config.archive_path, create_replica_history(config))
     host, address = config.listen_host, config.address
     async with create_session(config) as session:
         log = CommitLog(create_local_etcd_client(config, session))
-        collector = StatusCollector(config, session, reader)
-        reports = DeviceReports(
-            config.device_reports_path,
-            collector.list_worker_urls(),
-            lambda url: fetch_document(session, url, _REPORTS_SCHEMA, COLLECTION_TIMEOUT_SECONDS),
-            [peer.format_url(peer.admin_port) for peer in config.replicas if peer != address],
-            config.cluster_id,
-        )
-        monitor = Monitor(config, follower, reader, log, collector, reports)
-        server_private_key = load_server_private_key(config)
+        repository = RepositoryMonitor(config, session, follower)
+        collector = StatusCollector(config, session, reader, repository, follower)
+        devices = DeviceService(config, session, reader, log, collector.fetch_report)
+        monitor = Monitor(config, follower, reader, log, collector, devices)
+        keys = KeyService(config, session, follower, reader)
         releases = ReleaseRecord(config.releases_path, partial(monitor.collect_status, has_quorum=False))
-        service = AdminService(follower, reader, log, monitor, server_private_key, reports, releases)
-        public_routes = monitor.list_public_routes(derive_metrics_token(server_private_key))
+        service = AdminService(config, follower, reader, log, monitor, keys, devices, releases, repository)
+        public_routes = monitor.list_public_routes(keys.get_metrics_token)
         archiver_url = config.format_local_url(address.archiver_port)
-        admin_routes = [
-            web.post(api.ADMIN_PATH, service.serve_request),
-            web.get(REPORTS_PATH, reports.serve_records),
-            web.get(api.ARCHIVE_FILE_PATH, partial(forward_archive_file, session, archiver_url)),
+        forward_file = partial(forward_archive_file, session, archiver_url)
+        routes = [
+            AdminRoute("POST", api.ADMIN_PATH, service.serve_request, Access.VIEWER),
+            AdminRoute("GET", api.ARCHIVE_FILE_PATH, forward_file, Access.VIEWER),
+            AdminRoute("GET", PAGES_PATH, devices.serve_page, Access.REPLICA),
         ]
+        admin_routes = protect_routes(routes, service.authenticator, service.authorize_route)
+        follower.on_change = service.follow_operators
+        service.follow_operators()
         async with (
             serve_routes(
                 host,
                 address.admin_port,
                 admin_routes,
-                create_admin_server_context(config),
+                service.authenticator.ssl_context,
                 api.MAX_REQUEST_BYTES,
             ),
             serve_routes(host, address.metrics_port, public_routes, None),
@@ -79,8 +79,13 @@ async def serve_admin(config: ReplicaConfig) -> None:
             await asyncio.gather(
                 send_heartbeats(),
                 follower.poll_archive(0.02),
-                reports.follow_reports(),
-                releases.poll_releases(),
+                devices.maintain_table(),
+                service.maintain_key_history(),
+                commit_firmware_records(follower, devices, service),
+                service.membership.complete_changes_forever(service.commit_write),
+                upgrade_log_format(follower, releases, service),
+                add_default_repository(config, follower, service.create_repository),
+                commit_ramp_steps(follower, service),
                 migration,
             )
 

@@ -1,6 +1,7 @@
 """The admin API: `POST /v1/admin` with one tagged request, answered with one document, both MessagePack.
 
-Status 400 means an invalid request, and 503 that another replica should be tried. Both have a text body.
+Status 400 means an invalid request, 403 that `access` forbids it, and 503 that another replica should be
+tried. Each has a text body.
 Every request is answered from an archive that has reached a head confirmed after the request arrived.
 """
 
@@ -8,8 +9,18 @@ from typing import Annotated, Any
 
 import msgspec
 
-from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device
-from fleetgrad.errors import FleetgradError
+from fleetgrad.config.replica import Membership, ReplicaEndpoints
+from fleetgrad.coordinator.entries import (
+    COMMIT_ID_SIZE,
+    Device,
+    FirmwareRecord,
+    KeyChange,
+    RepositoryChange,
+    Role,
+    ServerKeys,
+)
+from fleetgrad.coordinator.ramps import MAX_RAMP_SECONDS
+from fleetgrad.errors import FleetgradError, InputError
 
 ADMIN_PATH = "/v1/admin"
 ARCHIVE_FILE_PATH = "/v1/archive"
@@ -20,6 +31,8 @@ MAX_WRITE_BYTES = 1 << 19
 MAX_PAGE_SIZE = 10_000
 MAX_LABEL_COUNT = 16
 SUSPECT_HISTORY_HOURS = 24.0
+MAX_VALID_DAYS = 36_500
+OPERATOR_NAME_PATTERN = r"^[A-Za-z0-9._@+-]{1,40}\Z"
 
 Index = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
@@ -29,6 +42,17 @@ Reason = Annotated[str, msgspec.Meta(max_length=1000, pattern=r"^[^\x00-\x1f\x7f
 
 class UnavailableError(FleetgradError):
     """No replica could serve the request in time. A write may still have been committed."""
+
+
+class AccessDeniedError(InputError):
+    """The caller's certificate does not permit the request. Nothing was changed."""
+
+
+def create_fenced_error(fence_reason: str) -> InputError:
+    return InputError(
+        f"this cluster is fenced, and accepts no change: {fence_reason}; use the cluster that has the "
+        "repository, or continue the repository with `fleetgrad backup restore`"
+    )
 
 
 class _Request(msgspec.Struct, tag=True, forbid_unknown_fields=True):
@@ -47,8 +71,23 @@ class ReportBackup(_Request):
     """A backup run has succeeded. Only the replica's metrics record this."""
 
 
+class GetFirstIndex(_Request):
+    """The replica has pruned the rounds before the result."""
+
+
 class GetHeadIndex(_Request):
     pass
+
+
+class GetRepository(_Request):
+    pass
+
+
+class ConfirmLog(_Request):
+    """Waits until the repository holds the log through the current head."""
+
+    closes_previous: bool = False
+    """Also wait until the previous repository holds the entry that replaced it."""
 
 
 class GetJob(_Request):
@@ -57,7 +96,11 @@ class GetJob(_Request):
 
 class GetServerKey(_Request):
     includes_private_key: bool
-    """For backups: without it, a restored cluster could not talk to any device."""
+    """For backups. Only a replica's certificate gets it."""
+
+
+class GetSealedServerKey(_Request):
+    """The private key, sealed to the repository's recovery key. Empty if the cluster has none."""
 
 
 class GetPolicy(_Request):
@@ -92,6 +135,23 @@ class ListAdminEntries(_Request):
 
 class GetRollout(_Request):
     pass
+
+
+class SummarizeRollout(_Request):
+    max_device_count: int | None = None
+    """The request is refused for a larger fleet."""
+
+
+class HasLabelledDevice(_Request):
+    labels: Annotated[dict[str, str], msgspec.Meta(max_length=MAX_LABEL_COUNT)]
+
+
+class ListRolloutDevices(_Request):
+    """The devices in the rollout, or the unstopped ones."""
+
+    is_unstopped: bool
+    after_agent_index: Index
+    max_count: PageSize
 
 
 class ReadRolloutEntries(_Request):
@@ -141,6 +201,8 @@ class EnrolDevices(_Request, omit_defaults=True):
     """Lets a real-time cluster have both simulated and real devices."""
     reuses_keys: bool = False
     """Accepts a key that a rotation replaced. A revoked device's key is never accepted."""
+    own_entry_indexes: list[Index] = []
+    """The entries after `write_id.after_index` that hold other devices of the same command."""
 
 
 class CheckEnrolment(EnrolDevices):
@@ -172,6 +234,21 @@ class RollBackPolicy(_Request):
     reason: Reason
 
 
+class PromotePolicy(_Request):
+    """A field of None keeps the stable policy's value."""
+
+    write_id: WriteId
+    source_version: Index | None
+    canary_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] | None
+    reason: Reason
+
+
+class ResumeCandidate(_Request):
+    """A replica sends this to itself after a promotion. If that fails, the learner commits the entry."""
+
+    write_id: WriteId
+
+
 class ConfigureTraining(_Request):
     write_id: WriteId
     settings: dict[str, Any]
@@ -194,29 +271,168 @@ class UpdateJob(_Request):
     is_migration: bool
 
 
-class SetRollout(_Request):
+class SetRollout(_Request, omit_defaults=True):
     write_id: WriteId
     fraction: Annotated[float, msgspec.Meta(ge=0, le=1)]
     labels: Annotated[dict[str, str], msgspec.Meta(max_length=MAX_LABEL_COUNT)]
     keeps_label_shares: bool
     reason: Reason
+    ramp_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_RAMP_SECONDS)] | None = None
+    """None is not encoded, so that a replica of release 0.7.0 accepts an immediate stop."""
 
 
+class AdvanceRamp(_Request):
+    """Each replica sends this to itself when a step is due. The first one commits it."""
+
+    write_id: WriteId
+    ramp_id: bytes
+    step_index: int
+
+
+class RecordFirmware(_Request):
+    """Each replica sends this to itself."""
+
+    write_id: WriteId
+    record: FirmwareRecord
+
+
+class UpgradeLogFormat(_Request):
+    """Each replica sends this to itself once all have reported this release."""
+
+    write_id: WriteId
+
+
+class CreateRepository(_Request):
+    write_id: WriteId
+    parent_repository_id: str
+    """The write is refused if another repository has replaced this one. Empty if there is none."""
+    url: str | None
+    """None for the default directory."""
+    recovery_public_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)] | None
+    """None keeps the current one."""
+
+
+class ChangeRepository(_Request):
+    """A replica sends this to itself after it has served the rest of a `CreateRepository`."""
+
+    write_id: WriteId
+    parent_repository_id: str
+    change: RepositoryChange
+    key_index: int = 0
+    """The write is refused unless this is `State.key_index`, since the repository holds the server key."""
+
+
+class GetMembership(_Request):
+    pass
+
+
+class ChangeMembership(_Request):
+    """Adds `added_address` if it is set, and otherwise removes `removed_names`."""
+
+    added_address: ReplicaEndpoints | None = None
+    removed_names: list[str] = []
+
+
+class CommitMembership(_Request):
+    """A replica sends this to itself. It is refused unless `membership` has the next version."""
+
+    write_id: WriteId
+    membership: Membership
+
+
+class ListOperators(_Request):
+    pass
+
+
+class AddOperator(_Request):
+    write_id: WriteId
+    name: Annotated[str, msgspec.Meta(pattern=OPERATOR_NAME_PATTERN)]
+    role: Role
+    certificate: bytes
+    valid_days: Annotated[float, msgspec.Meta(gt=0, le=MAX_VALID_DAYS)]
+
+
+class RevokeOperator(_Request):
+    write_id: WriteId
+    name: str
+    reason: Reason
+
+
+class GetKeyStatus(_Request):
+    pass
+
+
+class CountKeyReach(_Request):
+    pass
+
+
+class ListStrandedDevices(_Request):
+    after_agent_index: Index
+    max_count: PageSize
+
+
+class SetRootKey(_Request):
+    write_id: WriteId
+    root_public_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
+    replaces_root: bool = False
+
+
+class ProposeServerKey(_Request):
+    """The replica generates a key, which the others then copy. Devices notice nothing."""
+
+    write_id: WriteId
+    min_generation: Annotated[int, msgspec.Meta(ge=0, le=2**53)] = 0
+
+
+class ReplaceServerKey(_Request):
+    """`signature` is the root's, of the proposed key."""
+
+    write_id: WriteId
+    generation: Index
+    signature: Annotated[bytes, msgspec.Meta(min_length=64, max_length=64)]
+
+
+class ReplaceMetricsToken(_Request):
+    write_id: WriteId
+
+
+class CommitKeys(_Request):
+    """A replica sends this to itself. It is refused unless the state still has the next two fields."""
+
+    write_id: WriteId
+    parent_keys: ServerKeys | None
+    recovery_public_key: bytes
+    change: KeyChange | None
+
+
+KeyRequest = SetRootKey | ProposeServerKey | ReplaceServerKey | ReplaceMetricsToken
 WriteRequest = (
-    AddJobPart
+    CommitMembership
+    | CommitKeys
+    | AddJobPart
+    | UpgradeLogFormat
+    | RecordFirmware
+    | ChangeRepository
     | UpdateJob
     | SetRollout
+    | AdvanceRamp
     | EnrolDevices
     | CheckEnrolment
     | RevokeDevices
     | SetQuarantine
     | SetPause
     | RollBackPolicy
+    | PromotePolicy
+    | ResumeCandidate
     | ConfigureTraining
+    | AddOperator
+    | RevokeOperator
 )
 LogQuery = (
     GetHeadIndex
+    | GetFirstIndex
     | GetJob
+    | GetRepository
     | GetRollout
     | ReadRolloutEntries
     | GetPolicy
@@ -230,10 +446,23 @@ Request = (
     GetStatus
     | GetDashboard
     | GetServerKey
+    | GetSealedServerKey
+    | GetKeyStatus
+    | CountKeyReach
+    | ListStrandedDevices
+    | KeyRequest
     | ListOutcomes
     | ListSuspects
+    | SummarizeRollout
+    | HasLabelledDevice
+    | ListRolloutDevices
     | ReportBackup
+    | ConfirmLog
+    | CreateRepository
+    | GetMembership
+    | ChangeMembership
     | ReadReplicaEntries
+    | ListOperators
     | LogQuery
     | DeviceQuery
     | WriteRequest

@@ -5,6 +5,8 @@ import time
 import msgspec
 
 from fleetgrad.coordinator.entries import Rollout
+from fleetgrad.protocol.certificates import Root
+from fleetgrad.protocol.messages import LEASE_SECONDS
 
 STORAGE_ONLY_STATE = "storage_only"
 UNREPORTED_RELEASE = "0.4.0 or earlier"
@@ -47,6 +49,24 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     """Empty if it is unknown, as for an unreachable replica."""
     disk_sync_seconds: float | None = None
     """How long its disk takes to sync a write."""
+    phase: str = "active"
+    """`joining`, `active` or `leaving`."""
+
+
+class RepositoryStatus(msgspec.Struct, frozen=True):
+    url: str
+    state: str
+    """`available`, `unreachable`, `fenced`, or `absent` in a cluster from before release 0.8.0."""
+    lag_entries: int
+    """The committed entries that the repository is not known to hold."""
+    contact_age_seconds: float | None
+    """Since a replica last found the repository without a fence."""
+    detail: str
+
+
+class Confirmation(msgspec.Struct, frozen=True):
+    failure: RepositoryStatus | None
+    """None if the repository holds every entry that was committed before the request."""
 
 
 class ClusterStatus(msgspec.Struct, frozen=True):
@@ -66,12 +86,49 @@ class ClusterStatus(msgspec.Struct, frozen=True):
     job_index: int = 0
     """The entry that holds the job. 0 while a job from before release 0.5.0 still depends on input files."""
     job_digest: str = ""
+    repository: RepositoryStatus | None = None
+    """None from a replica before release 0.8.0."""
+
+
+class KeyStatus(msgspec.Struct, frozen=True):
+    """The first four fields are those of a provisioning file."""
+
+    server_public_key: str
+    key_generation: int = 0
+    root_public_key: str | None = None
+    fleet_id: str | None = None
+    is_signed: bool = False
+    """Whether devices with an earlier key can follow to this one."""
+    proposed_public_key: str | None = None
+    proposed_generation: int | None = None
+    replicas: dict[str, str] = {}
+    """The `KeyReadiness` of each, for the proposed key if there is one."""
+
+    @property
+    def root(self) -> Root | None:
+        if self.root_public_key is None or self.fleet_id is None:
+            return None
+        return Root(bytes.fromhex(self.root_public_key), bytes.fromhex(self.fleet_id))
+
+
+class KeyReach(msgspec.Struct, frozen=True):
+    """Counts of the devices that are not revoked. The first three add up to all of them."""
+
+    following_count: int
+    """Their last fetch reported the root key."""
+    stranded_count: int
+    unknown_count: int
+    """No fetch is on record."""
+    earlier_key_count: int
+    """Enrolled before the last replacement, and without a request since."""
 
 
 class ServerKey(msgspec.Struct, frozen=True):
     public_key: bytes
     private_key: bytes
     metrics_token: str = ""
+    root: Root | None = None
+    generation: int = 0
 
     def __repr__(self) -> str:
         return f"ServerKey(public_key={self.public_key.hex()})"
@@ -92,12 +149,11 @@ class DeviceRecord(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     last_fetch_time: str | None = None
     is_online: bool = False
     lacks_rollback: bool = False
-    """True if the last rollback followed that fetch, whose `latest_version` then becomes `older_version`."""
+    """True if the last rollback followed that fetch, or the device is in `rolled_back_count`."""
     is_permitted: bool = False
-    """True if the reply to that fetch permitted the device to act, and its lease has not expired.
-    This and `lacks_rollback` are also True if they could be for a fetch whose report is missing."""
+    """True if the device may hold a lease."""
     is_rollback_unconfirmed: bool = False
-    """True if `lacks_rollback` is set only because that fetch may have been delayed."""
+    """True if `lacks_rollback` is set only because the device has not acknowledged the rollback."""
 
 
 class DeviceCounts(msgspec.Struct, kw_only=True):
@@ -111,6 +167,10 @@ class DeviceCounts(msgspec.Struct, kw_only=True):
     """By the `DeviceActivity` that each device last reported."""
     online_activity_counts: dict[str, int] = {}
     """Without the reports from before the last rollback, which concern other versions."""
+    permitted_count: int = 0
+    """Those in the rollout, and the unstopped ones."""
+    starting_count: int = 0
+    """Those in the rollout that last reported `off`, and have been granted a lease."""
 
 
 class ShareCounts(DeviceCounts):
@@ -123,15 +183,63 @@ class LabelCounts(DeviceCounts):
     value: str
 
 
+class StopProgress(msgspec.Struct):
+    """Of the last revocation, rollback or lower share."""
+
+    entry_index: int
+    unix_time: float
+    stopped_count: int = 0
+    """The devices that had a lease, and have acknowledged it."""
+    online_unstopped_count: int = 0
+    offline_unstopped_count: int = 0
+    """Together, the devices in `unstopped_count` or `rolled_back_count`, also from earlier stops."""
+    scheduled_count: int = 0
+    """The online devices with a lease that a ramp has yet to stop."""
+
+    @property
+    def expected_count(self) -> int:
+        return self.stopped_count + self.online_unstopped_count + self.scheduled_count
+
+
+class RampProgress(msgspec.Struct):
+    labels: dict[str, str]
+    fraction: float
+    ramp_seconds: float
+    progress: float
+
+
+class StablePolicySummary(msgspec.Struct):
+    """The counts are of the devices in the rollout that may hold a lease, by `stops.PolicyGroup`."""
+
+    version: int
+    source_version: int
+    canary_fraction: float
+    stable_count: int = 0
+    canary_count: int = 0
+    switching_count: int = 0
+    unsupported_count: int = 0
+    unreported_count: int = 0
+    """Those without a request since the last promotion or rollback."""
+
+
 class RolloutSummary(DeviceCounts):
     fraction: float
     unstopped_count: int
-    """The devices outside the rollout that may still act, by their last report or their firmware."""
+    """The devices outside the rollout that may hold a lease, or whose firmware ignores the rollout."""
     release_counts: dict[str, int]
     shares: list[ShareCounts]
     labels: list[LabelCounts]
     rolled_back_count: int = 0
-    """The devices that may still act, and have not fetched since the last rollback."""
+    """The devices that may still act, and have not acknowledged the last rollback."""
+    presumed_unstopped_count: int = 0
+    presumed_rolled_back_count: int = 0
+    """The parts of those two counts that have no recorded lease, and count because records may be missing."""
+    incomplete_replicas: list[str] = []
+    """Those whose records since before the last change of permissions have not arrived."""
+    stop: StopProgress | None = None
+    ramps: list[RampProgress] = []
+    lease_hours: float = LEASE_SECONDS / 3600
+    stable_policy: StablePolicySummary | None = None
 
 
 class OutcomeRecord(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -224,6 +332,19 @@ class AdminEntry(msgspec.Struct, frozen=True):
     time: str
     action: str
     details: str
+    operator: str | None = None
+    """None if the cluster acted by itself, or a release before 0.8.0 committed the entry."""
+
+
+class OperatorRecord(msgspec.Struct, frozen=True):
+    name: str
+    role: str
+    state: str
+    """A `coordinator.operators.OperatorState`."""
+    is_revoked: bool
+    expiry_time: str | None
+    fingerprint: str | None
+    """The SHA-256 of the certificate. None for the built-in administrator."""
 
 
 class RoundSummary(msgspec.Struct, frozen=True):
@@ -240,8 +361,13 @@ class RoundSummary(msgspec.Struct, frozen=True):
     """The share of the step's submissions that lost their weight as a coalition."""
     loss_bound: float | None = None
     """An upper confidence bound on the parent version's simulated loss, as a fraction of the return."""
+    simulator_correction: float | None = None
     separability: float | None = None
     """0.5 if the fleet's gradients resemble the simulator's, and 1 if they are disjoint."""
+    range_error: float | None = None
+    """How far the calibration lies outside the declared ranges, in deviations of those."""
+    off_ranges: list[str] = []
+    """The names of the ranges that are off. Empty unless `range_error` exceeds its limit."""
 
 
 class LabelSummary(msgspec.Struct, frozen=True):
@@ -292,5 +418,5 @@ class Dashboard(msgspec.Struct, frozen=True):
     events: list[TrainingEvent] = []
     """Newest first."""
     rollout: RolloutSummary | None = None
-    """None until the first census ends, and from a replica of an earlier release."""
+    """None while the devices have not been counted since the last administrator's entry."""
     unix_time: float = msgspec.field(default_factory=time.time)

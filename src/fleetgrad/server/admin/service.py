@@ -4,73 +4,149 @@ import asyncio
 import contextlib
 import logging
 import math
+import os
+import threading
 import time
+from collections.abc import Iterator
 
 import msgspec
 from aiohttp import web
 
-from fleetgrad.coordinator.entries import Rollback
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.coordinator.entries import COMMIT_ID_SIZE
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
+from fleetgrad.repository.keys import seal_secret
 from fleetgrad.server.admin import api, documents
+from fleetgrad.server.admin.access import (
+    CALLER,
+    Access,
+    AdminRoute,
+    Authenticator,
+    Caller,
+    find_required_access,
+)
 from fleetgrad.server.admin.changes.conflicts import is_stop
 from fleetgrad.server.admin.changes.key_history import KeyHistory
+from fleetgrad.server.admin.changes.membership import MembershipService
 from fleetgrad.server.admin.changes.release_record import ReleaseRecord
+from fleetgrad.server.admin.changes.repository import create_repository_change
+from fleetgrad.server.admin.changes.server_keys import KeyService
 from fleetgrad.server.admin.changes.writes import plan_write
-from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
-from fleetgrad.server.admin.monitoring.monitor import Monitor, derive_metrics_token
-from fleetgrad.server.admin.queries.device_queries import count_devices, list_outcomes, query_devices
+from fleetgrad.server.admin.monitoring.monitor import Monitor
+from fleetgrad.server.admin.queries.device_queries import list_outcomes
+from fleetgrad.server.admin.queries.device_requests import DeviceRequest, answer_device_request
 from fleetgrad.server.admin.queries.log_queries import answer_log_query
 from fleetgrad.server.admin.queries.reader import ArchiveReader
-from fleetgrad.server.admin.queries.suspects import list_suspects
+from fleetgrad.server.admin.repository import RepositoryMonitor
 from fleetgrad.server.connections import create_document_response
+from fleetgrad.server.devices.service import DeviceService
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
+from fleetgrad.server.server_keys import MissingKeyError
 from fleetgrad.storage.archive import DamagedArchiveError
 from fleetgrad.storage.commit_log import CommitLog, EtcdError, TrimmedError
+from fleetgrad.storage.snapshot import PrunedHistoryError
 
 QUORUM_TIMEOUT_SECONDS = 1.0
 ARCHIVE_TIMEOUT_SECONDS = 3.0
 WRITE_TIMEOUT_SECONDS = 8.0
 ROUND_PRIORITY_SECONDS = 3.0
 """For this long after a round is due, writes wait for its entry instead of competing for the index."""
+BRIEF_PRIORITY_SECONDS = 0.5
+"""The same for a change of the rollout, whose command must return within 2 s, and for an enrolment, after
+which the learner reuses its step."""
 
+_KEY_HISTORY_INTERVAL_SECONDS = 2.0
 _DECODER = msgspec.msgpack.Decoder(api.Request)
 
 logger = logging.getLogger(__name__)
 
 
+@contextlib.contextmanager
+def _convert_errors() -> Iterator[None]:
+    try:
+        yield
+    except api.AccessDeniedError as error:
+        logger.warning("refused a request: %s", error)
+        raise web.HTTPForbidden(text=str(error)) from error
+    except InputError as error:
+        raise web.HTTPBadRequest(text=str(error)) from error
+    except (
+        api.UnavailableError,
+        DamagedArchiveError,
+        EtcdError,
+        MissingKeyError,
+        PrunedHistoryError,
+        TrimmedError,
+    ) as error:
+        raise web.HTTPServiceUnavailable(text=str(error)) from error
+
+
 class AdminService:
     def __init__(
         self,
+        config: ReplicaConfig,
         follower: ArchiveFollower,
         reader: ArchiveReader,
         log: CommitLog,
         monitor: Monitor,
-        server_private_key: bytes,
-        reports: DeviceReports,
+        keys: KeyService,
+        devices: DeviceService,
         releases: ReleaseRecord,
+        repository: RepositoryMonitor,
     ) -> None:
+        self.membership = MembershipService(config, follower, log, monitor.collector.fetch_reports)
+        self.authenticator = Authenticator(config)
+        self._config = config
+        self._repository = repository
         self._follower = follower
         self._reader = reader
         self._log = log
         self._monitor = monitor
-        self._server_private_key = server_private_key
-        self._reports = reports
+        self._keys = keys
+        self._devices = devices
         self._write_lock = asyncio.Lock()
-        self._key_history = KeyHistory()
+        self._key_history = KeyHistory(config.devices_path / "key-history")
         self._releases = releases
+
+    async def maintain_key_history(self) -> None:
+        """Follow the log between requests, so that none has to read old enrolments."""
+        is_cancelled = threading.Event()
+        try:
+            while True:
+                with contextlib.suppress(api.UnavailableError, DamagedArchiveError):
+                    await self._reader.run_query(self._key_history.read_new_entries, is_cancelled)
+                await asyncio.sleep(_KEY_HISTORY_INTERVAL_SECONDS)
+        finally:
+            is_cancelled.set()
+
+    def follow_operators(self) -> None:
+        """Call it at each change of the log, so that a new operator can connect."""
+        with contextlib.suppress(DamagedArchiveError):  # each request then reports it
+            self.authenticator.follow_log(self._follower.archive)
+
+    def _check_access(self, caller: Caller, access: Access, action: str) -> None:
+        caller.check_access(self.authenticator.follow_log(self._follower.archive), access, action)
+
+    async def authorize_route(self, caller: Caller, route: AdminRoute) -> None:
+        """`serve_request` confirms the head itself, and a replica's access does not depend on the log."""
+        with _convert_errors():
+            if route.path != api.ADMIN_PATH and route.access < Access.REPLICA:
+                await self._synchronize_archive()
+            self._check_access(caller, route.access, route.path)
 
     async def serve_request(self, http_request: web.Request) -> web.Response:
         try:
             request = _DECODER.decode(await http_request.read())
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             return web.Response(status=400, text=f"invalid request: {error}")
-        try:
+        with _convert_errors():
+            if not isinstance(request, api.GetStatus | api.GetDashboard) or request.requires_quorum:
+                await self._synchronize_archive()
+            caller = CALLER.get()
+            assert caller is not None
+            self._check_access(caller, *find_required_access(request, self._follower.state))
             return create_document_response(await self._answer_request(request))
-        except InputError as error:
-            return web.Response(status=400, text=str(error))
-        except (api.UnavailableError, DamagedArchiveError, EtcdError, TrimmedError) as error:
-            return web.Response(status=503, text=str(error))
 
     async def _wait_for_index(self, index: int) -> None:
         if not await self._follower.wait_for_index(index, ARCHIVE_TIMEOUT_SECONDS):
@@ -82,24 +158,30 @@ class AdminService:
         await self._wait_for_index(await self._log.confirm_head(QUORUM_TIMEOUT_SECONDS))
 
     async def _answer_request(self, request: api.Request) -> object:
-        if isinstance(request, api.UpdateJob) and request.is_migration:
-            raise InputError("is_migration=True is reserved for a replica's own migration of the job")
+        if isinstance(request, api.CreateRepository):
+            return await self.create_repository(request)
+        if isinstance(request, api.PromotePolicy):
+            return await self._promote_policy(request)
         if isinstance(request, api.WriteRequest):
             return await self.commit_write(request)
-        if not isinstance(request, api.GetStatus | api.GetDashboard) or request.requires_quorum:
-            await self._synchronize_archive()
+        if isinstance(request, api.ListOperators):
+            return self.authenticator.describe_operators(self._follower.archive)
+        if isinstance(request, api.ConfirmLog):
+            return await self._repository.confirm_log(request.closes_previous)
+        if isinstance(request, api.GetMembership):
+            return self.membership.get_membership()
+        if isinstance(request, api.ChangeMembership):
+            return await self.membership.change_membership(request, self.commit_write)
+        if isinstance(request, api.GetKeyStatus):
+            return await self._keys.get_status()
+        if isinstance(request, api.KeyRequest):
+            return await self._keys.change_keys(request, self.commit_write)
         if isinstance(request, api.LogQuery):
             return await self._reader.run_query(answer_log_query, request)
-        if isinstance(request, api.DeviceQuery):
-            if isinstance(request, api.FindDevices) or not request.after_agent_index:
-                await self._reports.collect_reports()
-            devices = await self._reader.run_query(query_devices, request)
-            bounds = await self._monitor.update_lease_bounds()
-            return self._reports.add_reports(devices, self._follower.state.config.time_scale, bounds)
+        if isinstance(request, DeviceRequest):
+            return await answer_device_request(self._reader, self._devices, request)
         if isinstance(request, api.ListOutcomes):
             return await self._reader.run_query(list_outcomes, request.name, request.max_count)
-        if isinstance(request, api.ListSuspects):
-            return await self._list_suspects(request)
         if isinstance(request, api.ReadReplicaEntries):
             return await self._monitor.fetch_entries(request.replica_name, request.first_index)
         if isinstance(request, api.ReportBackup):
@@ -107,28 +189,23 @@ class AdminService:
             return True
         if isinstance(request, api.GetServerKey):
             return self._get_server_key(request.includes_private_key)
+        if isinstance(request, api.GetSealedServerKey):
+            link = self._follower.state.repository
+            return seal_secret(self._keys.load_current_key(), link.recovery_public_key) if link else b""
         if isinstance(request, api.GetStatus):
             return await self._monitor.collect_status(request.requires_quorum)
         return await self._monitor.collect_dashboard(request.requires_quorum)
 
-    async def _list_suspects(self, request: api.ListSuspects) -> documents.Suspects:
-        await self._reports.collect_reports()
-        enrolled_count = (await self._reader.run_query(count_devices))[0]
-        time_scale = self._follower.state.config.time_scale
-        return await self._reader.run_query(
-            list_suspects,
-            request,
-            self._reports.list_faults(request.hours * 3600 / time_scale),
-            self._reports.list_expired(enrolled_count),
-            self._reports.list_online(enrolled_count, time_scale),
-        )
-
     def _get_server_key(self, includes_private_key: bool) -> documents.ServerKey:
-        key = self._server_private_key
+        key, keys = self._keys.load_current_key(), self._follower.state.keys
         if includes_private_key:
-            logger.warning("exported the server key to an administrator")
+            logger.warning("exported the server key to the holder of a replica's certificate")
         return documents.ServerKey(
-            derive_public_key(key), key if includes_private_key else b"", derive_metrics_token(key)
+            derive_public_key(key),
+            key if includes_private_key else b"",
+            self._keys.get_metrics_token(),
+            keys.root if keys else None,
+            keys.current.generation if keys else 0,
         )
 
     async def _wait_for_due_round(self, request: api.WriteRequest) -> None:
@@ -139,25 +216,52 @@ class AdminService:
         round_index = self._follower.state.round_index
         waits_once = is_stop(request) and isinstance(request, api.SetPause | api.SetRollout)
         period_seconds = math.inf if waits_once else 2 * ROUND_PRIORITY_SECONDS
+        is_brief = isinstance(request, api.SetRollout | api.EnrolDevices)
+        priority_seconds = BRIEF_PRIORITY_SECONDS if is_brief else ROUND_PRIORITY_SECONDS
         while self._follower.state.round_index == round_index:
             overdue_seconds = time.monotonic() - self._follower.clock.close_time
-            if overdue_seconds < 0 or overdue_seconds % period_seconds >= ROUND_PRIORITY_SECONDS:
+            if overdue_seconds < 0 or overdue_seconds % period_seconds >= priority_seconds:
                 return
             await asyncio.sleep(POLL_SECONDS)
+
+    async def create_repository(self, request: api.CreateRepository) -> documents.WriteResult:
+        await self._synchronize_archive()
+        state = self._follower.state
+        if state.fence_reason:
+            raise api.create_fenced_error(state.fence_reason)
+        if caller := CALLER.get():  # the recovery key may have changed since the request's authorization
+            self._check_access(caller, *find_required_access(request, state))
+        if state.log_format < 2:  # it rises a few seconds after the last replica's upgrade
+            raise api.UnavailableError("a repository needs log_format=2; upgrade every replica first")
+        change = await asyncio.to_thread(create_repository_change, self._config, request, state)
+        return await self.commit_write(
+            api.ChangeRepository(request.write_id, request.parent_repository_id, change, state.key_index)
+        )
+
+    async def _promote_policy(self, request: api.PromotePolicy) -> documents.WriteResult:
+        """Until the resumption, devices would download the stable weights as the newest ones."""
+        result = await self.commit_write(request)
+        with contextlib.suppress(api.UnavailableError, api.AccessDeniedError, EtcdError):
+            await self.commit_write(
+                api.ResumeCandidate(api.WriteId(os.urandom(COMMIT_ID_SIZE), result.head_index))
+            )
+        return result
 
     async def commit_write(self, request: api.WriteRequest) -> documents.WriteResult:
         await self._releases.check_request(request)
         await self._synchronize_archive()
+        if isinstance(request, api.CheckEnrolment):
+            return (await self._reader.run_query(plan_write, request, None, self._key_history)).result
         plan = None
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(WRITE_TIMEOUT_SECONDS), self._write_lock:
                 while True:
                     await self._wait_for_due_round(request)
-                    plan = await self._reader.run_query(plan_write, request, plan, self._key_history)
+                    plan = await self._reader.run_query(
+                        plan_write, request, plan, self._key_history, CALLER.get()
+                    )
                     if plan.entry is None:
                         return plan.result
-                    if isinstance(plan.body, Rollback):
-                        await self._releases.check_rollback(plan.body)
                     if await self._log.append(plan.result.head_index, plan.entry):
                         fields = {"request": type(request).__name__, **msgspec.structs.asdict(plan.result)}
                         del fields["rollout"]  # has the secret key of the groups

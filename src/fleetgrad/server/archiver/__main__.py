@@ -1,10 +1,13 @@
 """`python -m fleetgrad.server.archiver --config FILE`, started by the supervisor."""
 
 import asyncio
+import contextlib
 import logging
 import os
 import shutil
 import signal
+import sqlite3
+import threading
 import time
 from pathlib import Path
 from typing import NoReturn
@@ -13,36 +16,46 @@ import aiohttp
 import uvloop
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
+from fleetgrad.errors import FleetgradError
 from fleetgrad.server.archiver.client import (
     DAMAGED_ARCHIVE_EXIT_CODE,
     create_peer_clients,
     get_replacement_path,
 )
+from fleetgrad.server.archiver.initial_log import download_initial_archive
+from fleetgrad.server.archiver.key_copy import KeyCopier
 from fleetgrad.server.archiver.maintenance import maintain_etcd
 from fleetgrad.server.archiver.peer_copy import copy_archive_from_peer
-from fleetgrad.server.archiver.service import Archiver
-from fleetgrad.server.archiver.verification import verify_archive
+from fleetgrad.server.archiver.retention import complete_repository, prune_archive
+from fleetgrad.server.archiver.service import Archiver, OutdatedArchiveError
+from fleetgrad.server.archiver.upload import UploadService
+from fleetgrad.server.archiver.verification import is_large_archive, verify_archive
 from fleetgrad.server.connections import create_session, serve_internal_routes
 from fleetgrad.server.files import sync_path
 from fleetgrad.server.heartbeat import Heartbeat, send_heartbeats
 from fleetgrad.server.runtime import configure_logging, create_argument_parser
 from fleetgrad.storage.archive import Archive
-from fleetgrad.storage.archive_database import DamagedArchiveError, get_damage_report_path
-from fleetgrad.storage.archive_schema import needs_migration
+from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage, get_damage_report_path
+from fleetgrad.storage.archive_schema import lacks_checksums
 
-# A large archive is verified completely only after the replica serves, which bounds the restart time.
-_LARGE_ARCHIVE_BYTES = 30_000_000
 _LARGE_ARCHIVE_DELAY_SECONDS = 30.0
 _VERIFICATION_INTERVAL_SECONDS = 86_400.0
 _REPORT_POLL_SECONDS = 0.25
 _PEER_WAIT_SECONDS = 5.0
 """For how long a damaged archive stays out of use while no peer has an intact one. They may be starting."""
 _MAX_COPY_RETRY_SECONDS = 15.0
+_DOWNLOAD_RETRY_SECONDS = 1.0
 
 logger = logging.getLogger(__name__)
 
 
-async def _verify_periodically(path: Path, first_delay_seconds: float) -> NoReturn:
+def _get_config_path() -> Path:
+    return Path(create_argument_parser(__doc__).parse_args().config)
+
+
+async def _verify_periodically(
+    path: Path, first_delay_seconds: float, blocks_copy: threading.Event
+) -> NoReturn:
     """Also verify when a reader reports damage.
 
     The report alone does not discard the archive: a defect in the readers would discard every copy.
@@ -50,23 +63,35 @@ async def _verify_periodically(path: Path, first_delay_seconds: float) -> NoRetu
     report_path, due_time = get_damage_report_path(path), time.monotonic() + first_delay_seconds
     while True:
         await asyncio.sleep(_REPORT_POLL_SECONDS)
-        if report_path.exists():
+        if is_reported := report_path.exists():
             logger.warning("a reader found a damaged row; verifying the archive")
             report_path.unlink()
         elif time.monotonic() < due_time:
             continue
-        await asyncio.to_thread(verify_archive, path)
-        due_time = time.monotonic() + _VERIFICATION_INTERVAL_SECONDS
+        blocks_copy.clear()
+        try:
+            await asyncio.to_thread(verify_archive, path, True, None if is_reported else blocks_copy)
+            due_time = time.monotonic() + _VERIFICATION_INTERVAL_SECONDS
+        except sqlite3.OperationalError as error:
+            if error.sqlite_errorcode != sqlite3.SQLITE_INTERRUPT:
+                raise
+            due_time = time.monotonic() + _LARGE_ARCHIVE_DELAY_SECONDS
 
 
 async def _serve_archive(config: ReplicaConfig, archiver: Archiver) -> None:
+    uploads, keys = UploadService(config, archiver), KeyCopier(archiver, _get_config_path())
+    routes = archiver.list_routes() + uploads.list_routes() + keys.list_routes()
     async with (
-        serve_internal_routes(config, config.address.archiver_port, archiver.list_routes()),
+        serve_internal_routes(config, config.address.archiver_port, routes),
         asyncio.TaskGroup() as tasks,
     ):
         tasks.create_task(archiver.watch_log())
         tasks.create_task(archiver.follow_log())
         tasks.create_task(maintain_etcd(config, archiver))
+        tasks.create_task(uploads.run_uploads())
+        tasks.create_task(keys.copy_keys())
+        tasks.create_task(prune_archive(config, archiver))
+        tasks.create_task(complete_repository(config, archiver))
 
 
 async def _serve_damaged_archive(config: ReplicaConfig, archiver: Archiver) -> None:
@@ -78,12 +103,23 @@ async def _serve_damaged_archive(config: ReplicaConfig, archiver: Archiver) -> N
         logger.error("cannot use the damaged archive: %s", errors.exceptions[0])
 
 
+def _open_archive(path: Path) -> Archive:
+    """Shrink a file that is mostly free, as after the first pruning of a long history. SQLite never does."""
+    archive = Archive(path)
+    with detect_damage(), contextlib.suppress(sqlite3.OperationalError):  # a full disk changes nothing
+        statement = "SELECT 2 * freelist_count > page_count FROM pragma_freelist_count, pragma_page_count"
+        if is_large_archive(path) and archive.connection.execute(statement).fetchall() == [(1,)]:
+            archive.connection.executescript("VACUUM; PRAGMA wal_checkpoint(TRUNCATE);")
+    return archive
+
+
 class _ArchiverProcess:
     def __init__(self, config: ReplicaConfig, session: aiohttp.ClientSession) -> None:
         self._config = config
         self._session = session
         self._archiver: Archiver | None = None
         self._has_reliable_checksums = True
+        self._is_outdated = False
         self._problem = ""
 
     def create_heartbeat(self) -> Heartbeat | None:
@@ -95,34 +131,49 @@ class _ArchiverProcess:
         shutil.rmtree(get_replacement_path(self._config).parent, ignore_errors=True)
         path.parent.mkdir(parents=True, exist_ok=True)
         sync_path(self._config.data_path)
-        if not path.exists():
-            await copy_archive_from_peer(
-                self._session, create_peer_clients(self._config, self._session), path
-            )
+        await self._obtain_archive()
         try:
             await self._serve_intact_archive()
         except* DamagedArchiveError as errors:
+            self._is_outdated = errors.split(OutdatedArchiveError)[1] is None
             self._problem = f"{errors.exceptions[0]}; it is kept until a peer delivers an intact copy"
         logger.error("%s", self._problem)
         await self._wait_for_replacement()
 
+    async def _obtain_archive(self) -> None:
+        """If the archive is still absent afterwards, it starts empty until a peer has entries."""
+        config, path = self._config, self._config.archive_path
+        while not path.exists():
+            peers = create_peer_clients(config, self._session)
+            await copy_archive_from_peer(self._session, peers, path, defers_verification=True)
+            try:
+                if not path.exists():
+                    await asyncio.to_thread(download_initial_archive, config)
+                break
+            except FleetgradError as error:
+                self._problem = f"the archive is missing, and no peer has one: {error}"
+                await asyncio.sleep(_DOWNLOAD_RETRY_SECONDS)
+        self._problem = ""
+
     async def _serve_intact_archive(self) -> None:
         path = self._config.archive_path
         # A migration derives the checksums from the rows, so until a verification they prove nothing.
-        is_migrated = await asyncio.to_thread(needs_migration, path)
+        is_migrated = await asyncio.to_thread(lacks_checksums, path)
         self._has_reliable_checksums = not is_migrated
-        self._archiver = Archiver(self._config, self._session, await asyncio.to_thread(Archive, path))
-        is_complete = is_migrated or path.stat().st_size < _LARGE_ARCHIVE_BYTES
+        self._archiver = Archiver(self._config, self._session, await asyncio.to_thread(_open_archive, path))
+        is_complete = is_migrated or not is_large_archive(path)
         await asyncio.to_thread(verify_archive, path, is_complete)
         self._has_reliable_checksums = True
         delay_seconds = _VERIFICATION_INTERVAL_SECONDS if is_complete else _LARGE_ARCHIVE_DELAY_SECONDS
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(_serve_archive(self._config, self._archiver))
-            tasks.create_task(_verify_periodically(path, delay_seconds))
+            tasks.create_task(
+                _verify_periodically(path, delay_seconds, self._archiver.file_server.is_blocked)
+            )
 
     async def _wait_for_replacement(self) -> None:
         """A copy must pass the check that this archive failed, so a cause that all share discards none."""
-        path, peers = get_replacement_path(self._config), create_peer_clients(self._config, self._session)
+        path = get_replacement_path(self._config)
         path.parent.mkdir(parents=True)
         min_head_index = max(self._archiver.status.head_index if self._archiver else 0, 1)
         usable_archiver = self._archiver if self._has_reliable_checksums else None
@@ -131,7 +182,9 @@ class _ArchiverProcess:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 start_time = time.monotonic()
-                await copy_archive_from_peer(self._session, peers, path, min_head_index)
+                config = self._archiver.config if self._archiver else self._config
+                peers = create_peer_clients(config, self._session)
+                await copy_archive_from_peer(self._session, peers, path, min_head_index, self._is_outdated)
                 if path.exists():
                     break
                 if usable_archiver and not service and time.monotonic() > resume_time:
@@ -156,7 +209,7 @@ async def _run_until_failure(config: ReplicaConfig) -> NoReturn:
 
 
 def main() -> None:
-    config = load_replica_config(create_argument_parser(__doc__).parse_args().config)
+    config = load_replica_config(_get_config_path())
     configure_logging(config.name, "archiver")
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     uvloop.run(_run_until_failure(config))

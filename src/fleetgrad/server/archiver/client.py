@@ -1,17 +1,24 @@
 """The internal API of a replica's archiver."""
 
+import enum
+import math
 from pathlib import Path
 
 import aiohttp
 import msgspec
 
-from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.config.replica import Membership, ReplicaConfig
 from fleetgrad.server.connections import fetch_document
 from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION
 
 STATUS_PATH = "/v1/status"
 ENTRIES_PATH = "/v1/entries"
 FILE_PATH = "/v1/file"
+UPLOAD_PATH = "/v1/upload"
+CONFIRMATION_PATH = "/v1/confirmation"
+SERVER_KEY_PATH = "/v1/server-key"
+KEY_READINESS_PATH = "/v1/key-readiness"
+CONFIRMATION_TIMEOUT_SECONDS = 8.0
 DAMAGED_ARCHIVE_EXIT_CODE = 3
 """The archive is damaged, and a verified copy of a peer's is at `get_replacement_path`."""
 
@@ -36,10 +43,40 @@ class ArchiveStatus(msgspec.Struct, frozen=True):
     """Of the archive. 0 before release 0.6.0."""
     is_damaged: bool = False
     """It failed a verification, and stays in use only until a peer delivers an intact copy."""
+    first_index: int = 1
+    """The archive has pruned the rounds before it."""
+    membership: Membership | None = None
+    """As of `head_index`."""
 
     @property
     def has_later_format(self) -> bool:
         return self.format_version > ARCHIVE_FORMAT_VERSION
+
+
+class UploadStatus(msgspec.Struct, frozen=True):
+    """The result of an archiver's last upload."""
+
+    repository_id: str = ""
+    stored_index: int = 0
+    is_confirmed: bool = False
+    """The upload started after the request, and a witness covers `stored_index`."""
+    error: str = ""
+    fence_reason: str = ""
+    contact_age_seconds: float = math.inf
+    closed_change_index: int = 0
+    """The last `RepositoryChange` entry that the previous repository is known to hold."""
+
+
+class KeyReadiness(enum.StrEnum):
+    UNREACHABLE = "unreachable"
+    MISSING = "missing"
+    PREPARING = "preparing"
+    """The key is on the replica's disk, and the devices' session keys are being derived."""
+    READY = "ready"
+
+    @property
+    def has_key(self) -> bool:
+        return self in (KeyReadiness.PREPARING, KeyReadiness.READY)
 
 
 class ArchiverClient:
@@ -51,6 +88,22 @@ class ArchiverClient:
 
     async def fetch_status(self, timeout_seconds: float = 1.0) -> ArchiveStatus | None:
         return await fetch_document(self._session, self.url + STATUS_PATH, ArchiveStatus, timeout_seconds)
+
+    async def fetch_upload_status(self, timeout_seconds: float = 0.5) -> UploadStatus | None:
+        return await fetch_document(self._session, self.url + UPLOAD_PATH, UploadStatus, timeout_seconds)
+
+    async def confirm_upload(self) -> UploadStatus | None:
+        url = self.url + CONFIRMATION_PATH
+        return await fetch_document(self._session, url, UploadStatus, CONFIRMATION_TIMEOUT_SECONDS)
+
+    async def fetch_server_key(self, digest: str, timeout_seconds: float = 5.0) -> bytes | None:
+        url = f"{self.url}{SERVER_KEY_PATH}/{digest}"
+        return await fetch_document(self._session, url, bytes, timeout_seconds)
+
+    async def fetch_key_readiness(self, digest: str, timeout_seconds: float = 1.0) -> KeyReadiness:
+        url = f"{self.url}{KEY_READINESS_PATH}/{digest}"
+        readiness = await fetch_document(self._session, url, KeyReadiness, timeout_seconds)
+        return readiness or KeyReadiness.UNREACHABLE
 
     async def fetch_entries(self, first_index: int, timeout_seconds: float = 30.0) -> list[bytes] | None:
         """Return one batch of consecutive entries from `first_index` on."""

@@ -1,31 +1,25 @@
 """Comparing an archive's derived tables with the entries from which they follow.
 
-SQLite has no checksums. A changed key in `decisions` would let a submission be applied twice.
+A read checks a row against its checksum. These checks also find a row that has a valid one, but is wrong.
 """
 
 import msgspec
-from msgspec.structs import replace
+import numpy as np
+import numpy.typing as npt
+from msgspec.structs import astuple, replace
 
 from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, Round, decode_entry, hash_entry
 from fleetgrad.coordinator.state import State, apply_entry
 from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.storage.admin_index import count_admin_entries
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_database import encode_json
-from fleetgrad.storage.decision_store import ManifestIndex
+from fleetgrad.storage.decision_pages import RANGE_PAGE_SHIFT
+from fleetgrad.storage.decision_store import AGENT_BATCH_SIZE, ManifestIndex
+from fleetgrad.storage.key_pages import Keys, are_in_ranges
 from fleetgrad.storage.policy_store import get_checkpoint_version
 
-# Each row has a term below 2**32. Their sum is independent of the rows' order.
-_MODULUS = 2_038_074_743  # a prime
-_DECISION_TERM = f"(agent_index << 32 | sequence) % {_MODULUS} * (entry_index % {_MODULUS}) % {_MODULUS}"
-# Each half of a bitmap is weighted by `key >> 5`, so that every key adds a term of its own.
-_BITMAP_TERM = (
-    f"(bitmap & 0xFFFFFFFF) * (2 * bucket % {_MODULUS}) % {_MODULUS} "
-    f"+ (bitmap >> 32 & 0xFFFFFFFF) * ((2 * bucket + 1) % {_MODULUS}) % {_MODULUS}"
-)
-_KEY_COUNT_QUERY = (
-    "SELECT count(*) FROM json_each(?) CROSS JOIN decisions "
-    "ON agent_index = value >> 32 AND sequence = value & 0xFFFFFFFF AND entry_index = ?"
-)
+_KEY_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 
 
 class _ExpectedAgents:
@@ -60,24 +54,16 @@ class _ExpectedAgents:
         return rows.fetchone() is None
 
 
-def find_recent_mismatch(archive: Archive) -> str:
-    """Check what the next commits depend on, in time independent of the devices and the old decisions.
-
-    Returns:
-        The name of a table that contradicts the entries, or an empty string.
-    """
-    connection, state = archive.connection, archive.state
-    archive.get_coefficients(state.version)
+def verify_recent_rows(archive: Archive) -> None:
+    """Read what the next commits depend on, in time independent of the devices and the old decisions."""
+    archive.get_coefficients(archive.state.version)
     archive.agents.count_agents()  # each row is verified when it is read
+    archive.partitions.get_partition(archive.partitions.read_summary().partition_count - 1)
     # A submission decided before the minimum base version is stale, so it can never be applied.
-    first_index = archive.entries.find_latest_version_entry(state.min_base_version).index
-    for entry in archive.iterate_entries(first_index, state.head_index):
-        if isinstance(entry.body, Round):
-            keys = ManifestIndex(entry).keys.tolist()
-            parameters = (msgspec.json.encode(keys).decode(), entry.index)
-            if connection.execute(_KEY_COUNT_QUERY, parameters).fetchall() != [(len(keys),)]:
-                return "decisions"
-    return ""
+    first_index = archive.entries.find_latest_version_entry(archive.state.min_base_version).index
+    for round_index in reversed(range(archive.first_round, archive.state.round_index)):
+        if archive.entries.read_round_entry(round_index).index <= first_index:
+            break
 
 
 def _checkpoint_matches(archive: Archive, parent: State, state: State) -> bool:
@@ -97,47 +83,84 @@ def _state_matches(stored_state: State, state: State) -> bool:
     return any(stored_state == s or encode(stored_state) == encode(s) for s in expected_states)
 
 
-def _sum_terms(archive: Archive, table: str, term: str) -> tuple[int, int]:
-    """Return the row count and the sum of `term`.
-
-    SQLite's `sum` fails at 2**63. A term's 16-bit halves need 2**47 rows for that, more than a file can hold.
-    """
-    ((row_count, high_sum, low_sum),) = archive.connection.execute(
-        f"SELECT count(*), sum(({term}) >> 16), sum(({term}) & 0xFFFF) FROM {table}"
-    ).fetchall()
-    return row_count, ((high_sum or 0) << 16) + (low_sum or 0)
+def _sum_decisions(keys: Keys, entry_indexes: npt.ArrayLike) -> int:
+    """Return a checksum, modulo 2**64, that is independent of the order of the decisions."""
+    terms = (keys.astype(np.uint64) + np.uint64(1)) * _KEY_MULTIPLIER
+    return int(((terms ^ terms >> np.uint64(32)) * (2 * np.asarray(entry_indexes, np.uint64) + 1)).sum())
 
 
-def find_any_mismatch(archive: Archive) -> str:
-    """Check the derived tables against all entries. Returns as `find_recent_mismatch`."""
-    connection, agents = archive.connection, _ExpectedAgents()
+def _find_partition_mismatch(archive: Archive, partition_index: int, state: State, decision_sum: int) -> str:
+    """Compare a sealed partition with the `state` after it, and with the sum of its manifests' terms."""
+    partition, pages = archive.partitions.get_partition(partition_index), archive.decisions.pages
+    if astuple(partition)[:4] != (state.head_index, state.head_hash, state.version, state.round_index):
+        return "partitions"
+    partition_count, range_page_count = archive.partitions.read_summary()
+    for agent_index in range(0, range_page_count << RANGE_PAGE_SHIFT, AGENT_BATCH_SIZE):
+        agents = agent_index, agent_index + AGENT_BATCH_SIZE
+        keys, entry_indexes = pages.read_decisions(partition_index, *agents)
+        decision_sum -= _sum_decisions(keys, entry_indexes)
+        if partition_index >= partition_count - 2:
+            ranges = pages.read_ranges(*agents, range_page_count)
+            if partition_index < partition_count - 1 and not are_in_ranges(ranges, keys).all():
+                return "sequence_ranges"
+    return "decision_pages" if decision_sum % 2**64 else ""
+
+
+def _find_admin_mismatch(archive: Archive) -> str:
+    agents, entries = _ExpectedAgents(), archive.entries
     archive.agents.verify_agents()
-    rounds = connection.execute("SELECT round_index, entry_index FROM rounds ORDER BY round_index")
-    versions = connection.execute("SELECT version, entry_index FROM versions ORDER BY version")
-    state: State | None = None
-    decision_count = decision_sum = bitmap_sum = 0
-    for data in archive.entries.iterate_encoded_entries(1, archive.head_index):
+    for record_id in range(count_admin_entries(archive.state)) if archive.has_indexes else ():
+        agents.add_entry(decode_entry(entries.read_admin_entry(entries.admin_index.read_record(record_id))))
+    for entry in () if archive.has_indexes else archive.iterate_entries(1, archive.head_index):
+        agents.add_entry(entry)
+    return "" if agents.matches_table(archive) else "agents"
+
+
+def _find_log_mismatch(archive: Archive) -> str:
+    execute, snapshot = archive.connection.execute, archive.partitions.read_snapshot()
+    end, state = archive.entries.read_pruned_end(), snapshot.state if snapshot else None
+    rounds = execute("SELECT * FROM rounds WHERE round_index >= ? ORDER BY 1", (end.round_index,))
+    versions = execute("SELECT * FROM versions WHERE version > ? ORDER BY 1", (end.version,))
+    partition_index, decision_sum = snapshot.partition_count if snapshot else 0, 0
+    partition_count = archive.partitions.read_summary().partition_count
+    for data in archive.entries.iterate_encoded_entries(end.head_index + 1, archive.head_index):
         entry = decode_entry(data)
         parent, state = state, apply_entry(state, entry, hash_entry(data))
-        agents.add_entry(entry)
         if entry.step is not None and versions.fetchone() != (entry.step.version, entry.index):
             return "versions"
         if parent is not None and not _checkpoint_matches(archive, parent, state):
             return "checkpoints"
-        if isinstance(entry.body, Round):
-            if rounds.fetchone() != (entry.body.round_index, entry.index):
-                return "rounds"
-            keys = ManifestIndex(entry).keys
-            decision_count += len(keys)
-            decision_sum += int((keys % _MODULUS * (entry.index % _MODULUS) % _MODULUS).sum())
-            bitmap_sum += int((((keys >> 5) % _MODULUS << (keys & 31)) % _MODULUS).sum())
-    _, stored_bitmap_sum = _sum_terms(archive, "decision_bitmaps", _BITMAP_TERM)
+        if isinstance(entry.body, Round) and rounds.fetchone() != (entry.body.round_index, entry.index):
+            return "rounds"
+        if isinstance(entry.body, Round) and partition_index < partition_count:
+            decision_sum += _sum_decisions(ManifestIndex(entry).keys, [entry.index])
+            if state.round_index == archive.partitions.get_partition(partition_index).round_index:
+                if table := _find_partition_mismatch(archive, partition_index, state, decision_sum):
+                    return table
+                partition_index, decision_sum = partition_index + 1, 0
     checks = {
         "state": state is not None and _state_matches(archive.state, state),
-        "agents": agents.matches_table(archive),
         "versions": versions.fetchone() is None,
         "rounds": rounds.fetchone() is None,
-        "decisions": _sum_terms(archive, "decisions", _DECISION_TERM) == (decision_count, decision_sum),
-        "decision_bitmaps": stored_bitmap_sum % _MODULUS == bitmap_sum % _MODULUS,
+        "partitions": partition_index == partition_count,
     }
     return next((table for table, is_intact in checks.items() if not is_intact), "")
+
+
+def find_any_mismatch(archive: Archive) -> str:
+    """Check the derived tables against all entries that the archive holds.
+
+    Returns:
+        The name of a table that contradicts the entries, or an empty string.
+    """
+    if archive.has_indexes:
+        archive.policies.verify_pinned_versions()
+    if snapshot := archive.partitions.read_snapshot():
+        archive.partitions.list_partitions(snapshot.partition_count)
+        archive.entries.pinned_rounds.read_records(*snapshot.pinned_rounds)
+        for version in snapshot.pinned_versions:
+            archive.get_coefficients(version)
+        checkpoint = archive.policies.read_checkpoint(get_checkpoint_version(snapshot.state.version))
+        if checkpoint.digest != snapshot.checkpoint_digest:
+            return "checkpoints"
+    return _find_log_mismatch(archive) or _find_admin_mismatch(archive)

@@ -28,11 +28,15 @@ def compute_trim_index(
     return max(0, sorted(archived_indexes, reverse=True)[majority_count - 1] - retained_entry_count)
 
 
-async def _trim_log(config: ReplicaConfig, archiver: Archiver) -> None:
+async def _trim_log(archiver: Archiver) -> None:
     """Ask the archivers themselves: a stored record would still count a disk that is lost."""
+    config = archiver.config
     statuses = await asyncio.gather(*(peer.fetch_status() for peer in archiver.peers))
+    names = [config.name, *(peer.name for peer in config.peers)]
     archived_indexes = [
-        status.head_index for status in (archiver.status, *statuses) if status and not status.is_damaged
+        status.head_index
+        for name, status in zip(names, (archiver.status, *statuses), strict=True)
+        if status and not status.is_damaged and name in config.active_names
     ]
     trim_index = compute_trim_index(archived_indexes, config.majority_count, config.retained_entry_count)
     if trim_index > archiver.status.trim_index:
@@ -70,7 +74,7 @@ async def maintain_etcd(config: ReplicaConfig, archiver: Archiver) -> NoReturn:
             revision, previous_revision = previous_revision, status.header.revision
             if status.leader == status.header.member_id or time.monotonic() > due_time:
                 due_time = time.monotonic() + _FOLLOWER_INTERVAL_SECONDS
-                await _trim_log(config, archiver)
+                await _trim_log(archiver)
                 if revision > compacted_revision:
                     await etcd.compact_history(revision)
                     compacted_revision = revision

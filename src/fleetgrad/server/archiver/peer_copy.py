@@ -5,6 +5,7 @@ import contextlib
 import logging
 import os
 import sqlite3
+import threading
 from collections import deque
 from collections.abc import Sequence
 from http import HTTPStatus
@@ -25,8 +26,8 @@ _STALL_TIMEOUT_SECONDS = 30.0
 _DOWNLOAD_TIMEOUT = aiohttp.ClientTimeout(
     sock_connect=_STALL_TIMEOUT_SECONDS, sock_read=_STALL_TIMEOUT_SECONDS
 )
-_RETRY_SECONDS = 5.0
-_MAX_ATTEMPT_COUNT = 120
+_RETRY_SECONDS = 2.0
+_MAX_ATTEMPT_COUNT = 300
 
 logger = logging.getLogger(__name__)
 
@@ -41,6 +42,8 @@ class ArchiveFileServer:
     def __init__(self, path: Path, write_lock: asyncio.Lock) -> None:
         self._path = path
         self._write_lock = write_lock
+        self.is_blocked = threading.Event()
+        """Set when a read transaction prevents a copy. The periodic verification then gives way."""
         # Never closed: closing any descriptor of the file would release this process's SQLite locks on it.
         self._descriptor = os.open(path, os.O_RDONLY)
 
@@ -57,6 +60,7 @@ class ArchiveFileServer:
         with contextlib.closing(connection):
             async with self._write_lock:
                 if not await asyncio.to_thread(self._freeze_file, connection):
+                    self.is_blocked.set()
                     raise web.HTTPServiceUnavailable(text="a long read transaction blocks the checkpoint")
             response = web.StreamResponse()
             response.content_length = file_bytes = os.fstat(self._descriptor).st_size
@@ -91,10 +95,12 @@ async def forward_archive_file(
     return response
 
 
-async def _download_file(session: aiohttp.ClientSession, url: str, path: Path) -> None:
+async def _download_file(
+    session: aiohttp.ClientSession, url: str, path: Path, defers_verification: bool
+) -> None:
     async with session.get(url, timeout=_DOWNLOAD_TIMEOUT, raise_for_status=True) as response:
         with contextlib.ExitStack() as stack:
-            file = stack.enter_context(receive_archive_file(path))
+            file = stack.enter_context(receive_archive_file(path, defers_verification))
             async for chunk in response.content.iter_any():
                 file.write(chunk)
             await asyncio.to_thread(stack.pop_all().close)  # the verification must not delay heartbeats
@@ -106,7 +112,11 @@ def _is_peer_busy(error: Exception) -> bool:
 
 
 async def copy_archive_from_peer(
-    session: aiohttp.ClientSession, peers: Sequence[ArchiverClient], path: Path, min_head_index: int = 1
+    session: aiohttp.ClientSession,
+    peers: Sequence[ArchiverClient],
+    path: Path,
+    min_head_index: int = 1,
+    defers_verification: bool = False,
 ) -> None:
     """Create the absent archive at `path` from the first peer that delivers an intact one, if any does."""
     remove_database(path)
@@ -125,7 +135,7 @@ async def copy_archive_from_peer(
         else:
             await asyncio.sleep(_RETRY_SECONDS / (len(attempts) + 1))
         try:
-            await _download_file(session, url + _FILE_TARGET, path)
+            await _download_file(session, url + _FILE_TARGET, path, defers_verification)
             return
         except (aiohttp.ClientError, OSError, sqlite3.OperationalError, DamagedArchiveError) as error:
             if _is_peer_busy(error) and attempt_count < _MAX_ATTEMPT_COUNT:

@@ -17,20 +17,24 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.admin.queries.reader import ArchiveReader
 from fleetgrad.server.archiver.client import (
     ENTRIES_PATH,
     FILE_PATH,
     STATUS_PATH,
+    ArchiverClient,
     ArchiveStatus,
     create_peer_clients,
 )
 from fleetgrad.server.archiver.peer_copy import ArchiveFileServer
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.server.connections import create_document_response, create_local_etcd_client
+from fleetgrad.server.replica_history import create_replica_history
 from fleetgrad.storage.archive import Archive, ChainError
 from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
 from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION
 from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES, CommitLog, CorruptLogError, EtcdError, TrimmedError
+from fleetgrad.storage.snapshot import PrunedHistoryError
 
 Result = TypeVar("Result")
 
@@ -45,28 +49,46 @@ _SLOW_ACCESS_SECONDS = 60.0
 logger = logging.getLogger(__name__)
 
 
+class OutdatedArchiveError(DamagedArchiveError):
+    """The peers have pruned the entries that this archive needs next, so a peer's copy replaces it."""
+
+
 class Archiver:
     def __init__(self, config: ReplicaConfig, session: aiohttp.ClientSession, archive: Archive) -> None:
         self.log = CommitLog(create_local_etcd_client(config, session))
-        self.peers = create_peer_clients(config, session)
+        self._session = session
         self.status = ArchiveStatus(
             archive.head_index,
             archive.head_hash,
             0,
             config.archive_path.stat().st_ino,
             format_version=ARCHIVE_FORMAT_VERSION,
+            first_index=archive.first_index,
+            membership=archive.state.membership if archive.head_index else None,
         )
+        self.state = archive.entries.state
+        self.on_append: Callable[[], None] = lambda: None
         self._access_start_time = math.inf
         self._config = config
         self._rejected_index = 0
         self._retry_seconds = _MIN_RETRY_SECONDS
         self._archive = archive
+        archive.entries.history.source = history = create_replica_history(config)
+        self._history_reader = ArchiveReader(config.archive_path, history)
         self._archive_lock = asyncio.Lock()
         self._executor = ThreadPoolExecutor(1, "archive")
         """A cancelled call releases the lock, but still uses the connection."""
-        self._file_server = ArchiveFileServer(config.archive_path, self._archive_lock)
+        self.file_server = ArchiveFileServer(config.archive_path, self._archive_lock)
         self._head_changed = asyncio.Event()
         self._damage: DamagedArchiveError | None = None
+
+    @property
+    def config(self) -> ReplicaConfig:
+        return self._config.apply_membership(self.status.membership)
+
+    @property
+    def peers(self) -> list[ArchiverClient]:
+        return create_peer_clients(self.config, self._session)
 
     @property
     def is_blocked(self) -> bool:
@@ -81,7 +103,7 @@ class Archiver:
     def list_routes(self) -> list[web.RouteDef]:
         return [
             web.get(STATUS_PATH, self._handle_status),
-            web.get(FILE_PATH, self._file_server.handle_request),
+            web.get(FILE_PATH, self.file_server.handle_request),
             web.get(ENTRIES_PATH + "/{first_index:[1-9][0-9]{0,17}}", self._handle_entries),
         ]
 
@@ -91,9 +113,16 @@ class Archiver:
     async def _handle_entries(self, request: web.Request) -> web.Response:
         first_index = int(request.match_info["first_index"])
         try:
-            entries = await self._use_archive(
-                lambda: self._archive.read_entries(first_index, _BATCH_ENTRY_COUNT)
-            )
+            if first_index < self.status.first_index:
+                entries = await self._history_reader.run_query(
+                    Archive.read_entries, first_index, _BATCH_ENTRY_COUNT
+                )
+            else:
+                entries = await self._use_archive(
+                    lambda: self._archive.read_entries(first_index, _BATCH_ENTRY_COUNT)
+                )
+        except PrunedHistoryError as error:
+            raise web.HTTPServiceUnavailable(text=str(error)) from error
         except DamagedArchiveError as error:
             self._damage = error
             raise web.HTTPInternalServerError(text=str(error)) from error
@@ -109,6 +138,14 @@ class Archiver:
                     return await asyncio.wrap_future(self._executor.submit(function))
             finally:
                 self._access_start_time = math.inf
+
+    async def change_archive(self, function: Callable[[Archive], Result]) -> Result:
+        """Run a transaction that adds no entry."""
+        result, first_index = await self._use_archive(
+            lambda: (function(self._archive), self._archive.first_index)
+        )
+        self.status = replace(self.status, first_index=first_index)
+        return result
 
     async def watch_log(self) -> NoReturn:
         """Wake `follow_log` at each append. Polling alone would be correct, but slower."""
@@ -126,6 +163,11 @@ class Archiver:
                 await self._catch_up()
             except ChainError as error:
                 await self._handle_rejection(error)
+            except PrunedHistoryError as error:
+                self._report_error(
+                    f"cannot apply the rollback at index={self.status.head_index + 1}: {error}"
+                )
+                await asyncio.sleep(_MIN_RETRY_SECONDS)
             except sqlite3.OperationalError as error:
                 if (
                     error.sqlite_errorcode == sqlite3.SQLITE_READONLY
@@ -168,7 +210,7 @@ class Archiver:
         )
         statuses = await asyncio.gather(*(peer.fetch_status() for peer in self.peers))
         applied_count = sum(bool(s and s.head_index >= index and not s.has_later_format) for s in statuses)
-        if applied_count >= self._config.majority_count:
+        if applied_count >= self.config.majority_count:
             raise DamagedArchiveError(f"a majority of archives applied what this one rejects: {error}")
         if self._rejected_index != index:
             self._rejected_index, self._retry_seconds = index, _MIN_RETRY_SECONDS
@@ -186,12 +228,19 @@ class Archiver:
 
     async def _copy_from_peers(self) -> None:
         """Archives hold only committed entries, so any peer is a safe source, with or without a quorum."""
-        statuses = await asyncio.gather(*(peer.fetch_status() for peer in self.peers))
-        for peer, status in zip(self.peers, statuses, strict=True):
+        peers = self.peers
+        statuses = await asyncio.gather(*(peer.fetch_status() for peer in peers))
+        first_indexes = [s.first_index for s in statuses if s and s.head_index > self.status.head_index]
+        if min(first_indexes, default=1) > self.status.head_index + 1:
+            raise OutdatedArchiveError(
+                f"the archive ends at index={self.status.head_index}, and the peers have pruned the rounds "
+                f"before index={min(first_indexes)}"
+            )
+        for peer, status in zip(peers, statuses, strict=True):
             if status is None:
                 continue
             self._record_trim_index(status.trim_index)
-            while self.status.head_index < status.head_index:
+            while status.first_index - 1 <= self.status.head_index < status.head_index:
                 entries = await peer.fetch_entries(self.status.head_index + 1)
                 if not entries:
                     break
@@ -201,7 +250,7 @@ class Archiver:
         """Apply `entries` up to the first invalid one, for which `ChainError` is raised."""
         try:
             await self._use_archive(lambda: self._archive.append_entries(entries))
-        except sqlite3.OperationalError:
+        except (sqlite3.OperationalError, PrunedHistoryError):
             raise
         except Exception as error:  # An invalid entry can fail in any decoder or table constraint.
             if len(entries) == 1:
@@ -211,3 +260,6 @@ class Archiver:
         self.status = replace(
             self.status, head_index=self._archive.head_index, head_hash=self._archive.head_hash
         )
+        self.state = self._archive.entries.state
+        self.status = replace(self.status, membership=self.state.membership if self.state else None)
+        self.on_append()

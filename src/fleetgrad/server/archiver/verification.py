@@ -1,22 +1,33 @@
 """Verifying a whole archive. Reads verify only the rows that they use."""
 
 import contextlib
+import threading
 import zlib
 from collections.abc import Iterator
 from pathlib import Path
 from typing import BinaryIO
 
 from fleetgrad.coordinator.entries import ChainError
-from fleetgrad.server.archiver.derived_tables import find_any_mismatch, find_recent_mismatch
+from fleetgrad.server.archiver.derived_tables import find_any_mismatch, verify_recent_rows
 from fleetgrad.server.files import sync_path
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
 
+_LARGE_ARCHIVE_BYTES = 30_000_000
+_INSTRUCTIONS_PER_CANCELLATION_CHECK = 10_000
+
+
+def is_large_archive(path: Path) -> bool:
+    """Such an archive is verified completely only after the replica serves. Each read verifies its rows."""
+    return path.stat().st_size >= _LARGE_ARCHIVE_BYTES
+
 
 def _find_damage(archive: Archive, is_complete: bool) -> str:
     try:
-        table = find_recent_mismatch(archive) if archive.head_index else ""
-        if is_complete and not table:
+        table = ""
+        if archive.head_index:
+            verify_recent_rows(archive)
+        if is_complete:
             ((result,),) = archive.connection.execute("PRAGMA integrity_check(1)").fetchall()
             if result != "ok":
                 return f"SQLite reports: {result}"
@@ -26,14 +37,17 @@ def _find_damage(archive: Archive, is_complete: bool) -> str:
     return table and f"table={table} contradicts the entries"
 
 
-def verify_archive(path: Path, is_complete: bool = True) -> None:
+def verify_archive(path: Path, is_complete: bool = True, is_cancelled: threading.Event | None = None) -> None:
     """Check one snapshot of the archive. Raises `DamagedArchiveError`.
 
     Args:
         is_complete: Check the file's structure, the hash chain and all derived tables, which finds whatever
             a read can find. If False, check only what the next commits depend on.
+        is_cancelled: Ends the check with `sqlite3.OperationalError`.
     """
     with detect_damage(), contextlib.closing(Archive(path, read_only=True)) as archive:
+        if is_cancelled:
+            archive.connection.set_progress_handler(is_cancelled.is_set, _INSTRUCTIONS_PER_CANCELLATION_CHECK)
         archive.connection.execute("BEGIN")
         archive.refresh_state()
         if damage := _find_damage(archive, is_complete):
@@ -47,7 +61,7 @@ def remove_database(path: Path) -> None:
 
 
 @contextlib.contextmanager
-def receive_archive_file(path: Path) -> Iterator[BinaryIO]:
+def receive_archive_file(path: Path, defers_verification: bool = False) -> Iterator[BinaryIO]:
     """Yield a file for a copy of an archive, which becomes the absent `path` if it is intact."""
     staging_path = path.with_name(f"{path.name}.partial")
     remove_database(staging_path)
@@ -55,7 +69,7 @@ def receive_archive_file(path: Path) -> Iterator[BinaryIO]:
         staging_path.touch(0o600)
         with staging_path.open("wb") as file:
             yield file
-        verify_archive(staging_path)
+        verify_archive(staging_path, not (defers_verification and is_large_archive(staging_path)))
         sync_path(staging_path)
         staging_path.rename(path)
         sync_path(path.parent)

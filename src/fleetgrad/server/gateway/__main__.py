@@ -5,34 +5,49 @@ import contextlib
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.server.connections import open_commit_log, serve_internal_routes
+from fleetgrad.server.devices.contact_ring import ContactWriter, get_ring_path
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.http import HttpListener, raise_connection_limit
+from fleetgrad.server.gateway.key_table import KeyDeriver, KeyTable
 from fleetgrad.server.gateway.service import GatewayService
-from fleetgrad.server.gateway.udp import serve_udp
+from fleetgrad.server.gateway.udp import UdpListener
 from fleetgrad.server.heartbeat import send_heartbeats
+from fleetgrad.server.repository_contact import RepositoryContact
 from fleetgrad.server.runtime import create_argument_parser, run_process
-from fleetgrad.server.tls import load_server_private_key
+from fleetgrad.server.server_keys import exit_at_replacement, get_key_table_path, wait_for_current_key
 
 
 async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
     address = config.address
     follower = ArchiveFollower(config.archive_path)
-    reports_path = config.get_worker_reports_path(worker_index)
+    contacts = ContactWriter(get_ring_path(config.devices_path, worker_index))
+
+    def close_run() -> None:
+        if follower.state.log_format > 1:  # otherwise release 0.7.0 may run next, and it records no grant
+            contacts.close_run()
+
     async with open_commit_log(config) as log, contextlib.AsyncExitStack() as cleanup:
-        service = GatewayService(
-            follower, log, load_server_private_key(config), reports_path, config.cluster_id
-        )
-        cleanup.callback(service.reports.save_reports)
-        receive = service.admission.receive_datagram
-        http_transport = HttpListener(receive, raise_connection_limit())
+        private_key = await wait_for_current_key(config, follower)
+        service = GatewayService(follower, log, private_key, contacts, config.cluster_id)
+        cleanup.callback(close_run)
+        exit_at_replacement(follower, close_run)
+        table_path = get_key_table_path(config, follower.state.keys.current if follower.state.keys else None)
+        keys = cleanup.enter_context(contextlib.closing(KeyTable(table_path, private_key)))
+        service.sessions.get_keys = keys.get_keys
+        deriver = KeyDeriver(keys, follower.archive.agents, worker_index, len(address.gateway_ports))
+        service.may_grant_leases = RepositoryContact(config.repository_contact_path).may_grant_leases
+        udp_transport = UdpListener(config.listen_host, address.agent_udp_port)
+        cleanup.callback(udp_transport.close)
+        service.responder.transmit_replies = udp_transport.transmit_replies
+        http_transport = HttpListener(service.admission.receive_datagram, raise_connection_limit())
         async with (
             serve_internal_routes(config, address.gateway_ports[worker_index], service.list_peer_routes()),
             asyncio.TaskGroup() as tasks,
         ):
             tasks.create_task(send_heartbeats())
-            tasks.create_task(follower.poll_archive())
             tasks.create_task(service.serve_batches())
-            tasks.create_task(serve_udp(config.listen_host, address.agent_udp_port, receive))
+            tasks.create_task(deriver.derive_keys())
+            tasks.create_task(udp_transport.serve_datagrams(service.admission.receive_batch))
             tasks.create_task(http_transport.serve_connections(config.listen_host, address.agent_http_port))
 
 

@@ -1,123 +1,182 @@
-"""Admitting first contacts behind the requests of agents that already have a session.
+"""Collecting datagrams into batches, and admitting first contacts behind the agents that have a session.
 
-A first contact costs a lookup and an X25519 exchange before it can be authenticated. Here a reconnection
-storm waits in memory, so the socket's buffer does not overflow and online agents do not wait behind it.
+A first contact costs a lookup, and perhaps an X25519 exchange, before it can be authenticated. Here a
+reconnection storm waits in memory, so the socket's buffer does not overflow and online agents do not
+wait behind it.
+
+Invariant: the worker reads no more datagrams with a session than it can admit. So under overload the kernel
+drops the excess, which costs the worker nothing.
 """
 
 import asyncio
 from collections import deque
 from collections.abc import Callable
 
-from fleetgrad.coordinator.gateway import Arrival, Gateway, Send
-from fleetgrad.coordinator.sessions import Session
-from fleetgrad.protocol.envelope import EnvelopeError, read_agent_id
+import numpy as np
+
+from fleetgrad.coordinator.batches import (
+    Arrival,
+    Arrivals,
+    Rows,
+    Send,
+    create_arrivals,
+    create_routed_arrivals,
+    has_valid_envelope,
+    join_batches,
+)
+from fleetgrad.coordinator.gateway import MAX_UNCONFIRMED_REQUESTS, Gateway
 from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, TimeSlice, iterate_in_slices
 from fleetgrad.storage.agent_store import AgentStore
 
 MAX_FIRST_CONTACTS = 20_000
-"""A few seconds of work. After a longer wait the agent has already tried another replica."""
+"""Up to a few seconds of work. After a longer wait the agent has already tried another replica."""
+BATCH_SIZE = 2048
+_COLLECTION_SECONDS = 0.02
+"""The pause after the last waiting request is admitted, so that the next ones share a batch."""
 _LOOKUP_BATCH_SIZE = 64
 """In batches, IDs that are not enrolled are dropped faster than a socket can deliver them."""
 MAX_UNKNOWN_CONTACTS = 20_000
 """Requests whose enrolment or new key may not be in this archive yet. Further ones are dropped at once.
 
-With a confirmation every 0.1 s, that takes 200,000 datagrams per second.
+With a confirmation every 0.06 s, that takes 330,000 datagrams per second.
 """
 _CONFIRMATION_TRIGGER_COUNT = 256
 """This many such requests cause a confirmation. Fewer wait for that of an idle gateway."""
+_MAX_READ_BACKLOG = MAX_UNCONFIRMED_REQUESTS - BATCH_SIZE
 
 Receive = Callable[[bytes, str, Send, bool], None]
 """Takes (datagram, host, send, has_connection)."""
-_UnknownContact = tuple[int, bytes | None, Arrival]
-"""With the claimed agent ID, and the public key that failed to authenticate it, if the ID is enrolled."""
+_UnknownContacts = tuple[Arrivals, list[bytes]]
+"""With the public key that failed to authenticate each one, or b"" if its agent ID is not enrolled."""
+
+
+class _ArrivalQueue:
+    def __init__(self) -> None:
+        self._batches: deque[Arrivals] = deque()
+        self._count = 0
+
+    def __len__(self) -> int:
+        return self._count
+
+    def add_batch(self, batch: Arrivals) -> None:
+        if batch:
+            self._batches.append(batch)
+            self._count += len(batch)
+
+    def take_batch(self, max_count: int) -> Arrivals:
+        batches, count = list[Arrivals](), 0
+        while self._batches and count < max_count:
+            if len(batch := self._batches.popleft()) > max_count - count:
+                self._batches.appendleft(batch[max_count - count :])
+                batch = batch[: max_count - count]
+            batches.append(batch)
+            count += len(batch)
+        self._count -= count
+        return join_batches(batches)
 
 
 class AdmissionQueue:
     def __init__(
-        self, gateway: Gateway, agents: AgentStore, admit: Receive, request_confirmation: Callable[[], None]
+        self,
+        gateway: Gateway,
+        agents: AgentStore,
+        admit: Callable[[Arrivals], None],
+        request_confirmation: Callable[[], None],
+        get_time: Callable[[], float],
     ) -> None:
         self._gateway = gateway
         self._agents = agents
         self._admit = admit
         self._request_confirmation = request_confirmation
-        self._unchecked: deque[tuple[int, Arrival]] = deque()
-        """With the agent ID that each one claims."""
-        self._enrolled: deque[Arrival] = deque()
-        self._unknown: list[_UnknownContact] = []
-        self._has_first_contacts = asyncio.Event()
-        gateway.defer_unauthenticated = self._defer_unauthenticated
+        self._get_time = get_time
+        self._single_arrivals: list[Arrival] = []
+        self._arrivals = _ArrivalQueue()
+        self._first_contacts = _ArrivalQueue()
+        self._unknown: list[_UnknownContacts] = []
+        self._unknown_count = 0
+        self._has_arrivals = asyncio.Event()
+        gateway.intake.defer_unauthenticated = lambda batch, keys: self._defer_unknown(batch, keys.tolist())
 
     def __len__(self) -> int:
-        return len(self._unchecked) + len(self._enrolled)
+        return len(self._single_arrivals) + len(self._arrivals) + len(self._first_contacts)
 
     def receive_datagram(self, datagram: bytes, host: str, send: Send, has_connection: bool) -> None:
-        try:
-            agent_id = read_agent_id(datagram)
-        except EnvelopeError:
-            self._drop_datagram(datagram, send, "dropped_unauthenticated")
-            return
-        if self._gateway.has_session(agent_id):
-            self._admit(datagram, host, send, has_connection)
-        elif len(self) < MAX_FIRST_CONTACTS:
-            self._unchecked.append((agent_id, (datagram, host, send, has_connection)))
-            self._has_first_contacts.set()
-        else:  # a refusal would need the session's keys
-            self._drop_datagram(datagram, send, "dropped_first_contact")
-
-    async def admit_first_contacts(self) -> None:
-        while True:
-            await self._has_first_contacts.wait()
-            # Half a slice, so that answers keep up with admissions and their follow-up requests.
-            time_slice = TimeSlice(SLICE_SECONDS / 2)
-            while len(self) and not time_slice.is_expired:
-                if self._enrolled:
-                    self._admit(*self._enrolled.popleft())
-                else:
-                    self._check_next_batch()
-            if not len(self):
-                self._has_first_contacts.clear()
-            await asyncio.sleep(0)
-
-    def _check_next_batch(self) -> None:
-        """Only filters: the gateway reads the record again, since a revocation may come before admission."""
-        batch = [self._unchecked.popleft() for _ in range(min(len(self._unchecked), _LOOKUP_BATCH_SIZE))]
-        records = self._agents.find_agents("agent_id", [agent_id for agent_id, _ in batch])
-        for agent_id, arrival in batch:
-            if agent_id in records:
-                self._enrolled.append(arrival)
-            elif not self._defer_unknown((agent_id, None, arrival)):
-                self._drop_datagram(arrival[0], arrival[2], "dropped_unauthenticated")
-
-    def _defer_unauthenticated(self, session: Session, arrival: Arrival) -> bool:
-        return self._defer_unknown((session.agent_id, session.public_key, arrival))
-
-    def _defer_unknown(self, contact: _UnknownContact) -> bool:
-        if has_capacity := len(self._unknown) < MAX_UNKNOWN_CONTACTS:
-            self._unknown.append(contact)
-        if len(self._unknown) >= _CONFIRMATION_TRIGGER_COUNT:
-            self._request_confirmation()
-        return has_capacity
-
-    def take_unknown(self) -> list[_UnknownContact]:
-        """Return the requests with unknown IDs or keys. Confirm the head, then call `recheck_unknown`."""
-        batch, self._unknown = self._unknown, []
-        return batch
-
-    async def recheck_unknown(self, batch: list[_UnknownContact], has_archive_changed: bool) -> None:
-        async for index in iterate_in_slices(range(0, len(batch), _LOOKUP_BATCH_SIZE)):
-            self._recheck_batch(batch[index : index + _LOOKUP_BATCH_SIZE], has_archive_changed)
-
-    def _recheck_batch(self, batch: list[_UnknownContact], has_archive_changed: bool) -> None:
-        agent_ids = [agent_id for agent_id, _, _ in batch]
-        records = self._agents.find_agents("agent_id", agent_ids) if has_archive_changed else {}
-        for agent_id, failed_public_key, arrival in batch:
-            if agent_id in records and records[agent_id].public_key != failed_public_key:
-                self._enrolled.append(arrival)
-                self._has_first_contacts.set()
-            else:
-                self._drop_datagram(arrival[0], arrival[2], "dropped_unauthenticated")
-
-    def _drop_datagram(self, datagram: bytes, send: Send, counter_name: str) -> None:
         self._gateway.counters["bytes_received"] += len(datagram)
-        self._gateway.counters[counter_name] += 1
-        send([])
+        self._single_arrivals.append(Arrival(datagram, host, send, self._get_time(), has_connection))
+        self._has_arrivals.set()
+
+    async def receive_batch(self, datagrams: list[bytes], routes: Rows, hosts: Rows) -> None:
+        self._gateway.counters["bytes_received"] += sum(map(len, datagrams))
+        self._arrivals.add_batch(create_routed_arrivals(datagrams, routes, hosts, self._get_time()))
+        self._has_arrivals.set()
+        while len(self._arrivals) + self._gateway.unconfirmed_count >= _MAX_READ_BACKLOG:
+            await asyncio.sleep(SLICE_SECONDS)
+
+    async def admit_arrivals(self) -> None:
+        while True:
+            await self._has_arrivals.wait()
+            self.admit_next_batch()
+            # Half a slice, so that answers keep up with first contacts and their follow-up requests.
+            time_slice, batches = TimeSlice(SLICE_SECONDS / 2), list[Arrivals]()
+            while self._first_contacts and not (batches and time_slice.is_expired):
+                batches.append(self._load_sessions(self._first_contacts.take_batch(_LOOKUP_BATCH_SIZE)))
+            if batches and (batch := join_batches(batches)):
+                self._admit(batch)
+            if not len(self):
+                self._has_arrivals.clear()
+            await asyncio.sleep(0 if len(self) else _COLLECTION_SECONDS)
+
+    def admit_next_batch(self) -> None:
+        """Admit the next requests that need no lookup, and queue the first contacts among them."""
+        if self._single_arrivals:
+            self._arrivals.add_batch(create_arrivals(self._single_arrivals))
+            self._single_arrivals = []
+        if not self._arrivals:
+            return
+        batch = self._arrivals.take_batch(BATCH_SIZE)
+        rows = batch.rows
+        rows["session_index"] = self._gateway.sessions.find_indexes(rows["envelope"]["agent_id"])
+        is_first_contact = has_valid_envelope(rows) & (rows["session_index"] == 0)
+        if first_contacts := batch.select_rows(is_first_contact):
+            capacity = max(MAX_FIRST_CONTACTS - len(self._first_contacts), 0)
+            self._first_contacts.add_batch(first_contacts[:capacity])
+            # A refusal would need the session's keys.
+            self._gateway.responder.drop_requests(first_contacts[capacity:], "dropped_first_contact")
+        if others := batch.select_rows(~is_first_contact):
+            self._admit(others)
+
+    def _load_sessions(self, batch: Arrivals) -> Arrivals:
+        """Return the requests whose agents are enrolled, which now have a session."""
+        sessions, agent_ids = self._gateway.sessions, batch.rows["envelope"]["agent_id"]
+        sessions.add_sessions(self._agents.find_agents("agent_id", agent_ids.tolist()))
+        batch.rows["session_index"] = sessions.find_indexes(agent_ids)
+        has_session = batch.rows["session_index"] != 0
+        if unknown := batch.select_rows(~has_session):
+            self._defer_unknown(unknown, [b""] * len(unknown))
+        return batch.select_rows(has_session)
+
+    def _defer_unknown(self, batch: Arrivals, failed_keys: list[bytes]) -> None:
+        count = min(MAX_UNKNOWN_CONTACTS - self._unknown_count, len(batch))
+        for start in range(0, count, _LOOKUP_BATCH_SIZE):
+            rows = slice(start, min(start + _LOOKUP_BATCH_SIZE, count))
+            self._unknown.append((batch[rows], failed_keys[rows]))
+        self._unknown_count += count
+        self._gateway.intake.drop_arrivals(batch[count:])
+        if self._unknown_count >= _CONFIRMATION_TRIGGER_COUNT:
+            self._request_confirmation()
+
+    def take_unknown(self) -> list[_UnknownContacts]:
+        """Return the requests with unknown IDs or keys. Confirm the head, then call `recheck_unknown`."""
+        batches, self._unknown, self._unknown_count = self._unknown, [], 0
+        return batches
+
+    async def recheck_unknown(self, batches: list[_UnknownContacts], has_archive_changed: bool) -> None:
+        async for batch, failed_keys in iterate_in_slices(batches):
+            agent_ids = batch.rows["envelope"]["agent_id"].tolist()
+            records = self._agents.find_agents("agent_id", agent_ids) if has_archive_changed else {}
+            pairs = zip(agent_ids, failed_keys, strict=True)
+            has_new_key = np.array([i in records and records[i].public_key != key for i, key in pairs])
+            self._gateway.intake.drop_arrivals(batch.select_rows(~has_new_key))
+            if has_new_key.any():
+                self._first_contacts.add_batch(batch.select_rows(has_new_key))
+                self._has_arrivals.set()

@@ -6,39 +6,35 @@ import logging
 import math
 import sqlite3
 import time
-from pathlib import Path
+from collections.abc import Callable
 
 import msgspec
+import numpy as np
 from aiohttp import web
 
-from fleetgrad.coordinator.gateway import Exchange, Gateway, Send
+from fleetgrad.arrays import BoolArray
+from fleetgrad.coordinator.batches import Arrivals, Exchanges, join_batches
+from fleetgrad.coordinator.gateway import Gateway
+from fleetgrad.coordinator.state import State
 from fleetgrad.protocol.messages import RefusalReason
 from fleetgrad.server.connections import create_document_response
-from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.devices.contact_ring import ContactWriter
+from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
 from fleetgrad.server.gateway.admission import AdmissionQueue
-from fleetgrad.server.gateway.fair_queue import (
-    FairQueue,
-    charge_device,
-    charge_immediate_answer,
-    has_exceeded_share,
-)
+from fleetgrad.server.gateway.fair_queue import FairQueue
 from fleetgrad.server.gateway.peer_api import (
     CANDIDATES_PATH,
-    REPORT_RECORD,
-    REPORTS_PATH,
+    CURSOR_HEADER,
     STATUS_PATH,
     CandidateQuery,
     GatewayStatus,
-    Records,
-    convert_records,
-    list_reports,
 )
-from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, iterate_in_slices
-from fleetgrad.server.gateway.worker_reports import WorkerReports
+from fleetgrad.server.gateway.time_slice import RowTimer, count_slice_rows
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
 
-CONFIRMATION_INTERVAL_SECONDS = 0.1
-"""Each confirmation is a synced write on a majority of replicas, so requests share them."""
+CONFIRMATION_INTERVAL_SECONDS = 0.06
+"""Each confirmation is a synced write on a majority of replicas, so requests share them. A request waits for
+up to this long and one confirmation (journal/decisions/confirmation-interval.md)."""
 MIN_CONFIRMATION_INTERVAL_SECONDS = 0.025
 """The limit to which a scaled clock shortens the interval."""
 IDLE_CONFIRMATION_INTERVAL_SECONDS = 0.5
@@ -50,6 +46,9 @@ MAX_QUEUE_SECONDS = 5.0
 """An expensive request that has waited this long is refused as `OVERLOADED`."""
 _QUEUE_SHARE = 0.5
 """Of the worker's time, for the expensive requests of all devices together."""
+_IDLE_POLL_SECONDS = 0.05
+"""Of the archive, while no exchange waits for a round. Each confirmation reads it too."""
+_QUEUE_BATCH_SIZE = 64
 
 logger = logging.getLogger(__name__)
 
@@ -60,23 +59,31 @@ class GatewayService:
         follower: ArchiveFollower,
         log: CommitLog,
         server_private_key: bytes,
-        reports_path: Path,
+        contacts: ContactWriter,
         cluster_id: str,
     ) -> None:
         self._follower = follower
         self._log = log
-        self._gateway = Gateway(follower.archive, server_private_key)
+        self.may_grant_leases: Callable[[State], bool] = lambda state: not state.fence_reason
+        self._gateway = Gateway(follower.archive, server_private_key, cluster_id)
+        self.sessions = self._gateway.sessions
+        self.responder = self._gateway.responder
         self._has_requests = asyncio.Event()
         self.admission = AdmissionQueue(
-            self._gateway, follower.archive.agents, self.receive_datagram, self._has_requests.set
+            self._gateway,
+            follower.archive.agents,
+            self._admit_arrivals,
+            self._has_requests.set,
+            self._get_fleet_time,
         )
         """The transports deliver datagrams here."""
         self._time_scale = follower.state.config.time_scale
-        self.reports = WorkerReports(reports_path, cluster_id, self._list_reports)
-        self._queue = FairQueue()
+        self._contacts = contacts
+        self._gateway.record_contacts = contacts.record_contacts
+        self._queue = FairQueue(self.sessions)
         """Expensive requests whose head is confirmed. A later head is as good for them."""
         self._has_queued_exchanges = asyncio.Event()
-        self._due_batches: asyncio.Queue[list[Exchange]] = asyncio.Queue()
+        self._due_batches: asyncio.Queue[Exchanges] = asyncio.Queue()
         """The exchanges that waited for a round which is now committed."""
         self._arrival_counts: dict[bytes, int] = {}
         """At the time of the last early pull, by its `pull_id`."""
@@ -93,27 +100,60 @@ class GatewayService:
 
     def _advance_gateway(self) -> None:
         self._gateway.round_close_time = self._follower.clock.close_time * self._time_scale
+        self._contacts.record_head(self._follower.state.head_index)
         self._due_batches.put_nowait(self._gateway.apply_entries())
 
-    def receive_datagram(self, datagram: bytes, host: str, send: Send, has_connection: bool) -> None:
-        self._gateway.receive_datagram(datagram, host, send, self._get_fleet_time(), has_connection)
+    def _admit_arrivals(self, arrivals: Arrivals) -> None:
+        self._gateway.admit_arrivals(arrivals, sends_cookies=self._refusal_reason is None)
         if self._refusal_reason is not None:
             self._gateway.refuse_exchanges(self._gateway.take_unconfirmed(), self._refusal_reason)
-        else:
+        elif self._gateway.unconfirmed_count:
             self._has_requests.set()
 
     async def serve_batches(self) -> None:
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(self.admission.admit_first_contacts())
+            tasks.create_task(self.admission.admit_arrivals())
+            tasks.create_task(self._follow_archive())
             tasks.create_task(self._confirm_batches())
             tasks.create_task(self._serve_queue())
             tasks.create_task(self._answer_due_exchanges())
 
+    async def _follow_archive(self) -> None:
+        idle_seconds = max(_IDLE_POLL_SECONDS / max(self._time_scale, 1), POLL_SECONDS)
+        while True:
+            self._follower.refresh_state()
+            await asyncio.sleep(POLL_SECONDS if self._gateway.has_waiting_exchanges else idle_seconds)
+
     async def _answer_due_exchanges(self) -> None:
         """A large round's acknowledgements take long enough to make the learner's next pull time out."""
         while True:
-            async for exchange in iterate_in_slices(await self._due_batches.get()):
-                self._answer_exchange(exchange)
+            await self._answer_in_slices(await self._due_batches.get(), may_queue=False)
+
+    async def _answer_in_slices(self, batch: Exchanges, may_queue: bool) -> None:
+        skipped = batch[:0]
+        while skipped or batch:
+            count, now, timer = count_slice_rows(skipped, batch), self._get_fleet_time(), RowTimer()
+            exchanges, batch = batch[:count], batch[count:]
+            if may_queue:
+                exchanges = self._queue_exchanges(
+                    exchanges, ~self._gateway.has_cached_answers(exchanges), now
+                )
+            exchanges = skipped + exchanges if skipped else exchanges
+            if may_queue:  # a poll's cost is constant, so the rate limit bounds the device's share
+                is_over_share = self._queue.has_exceeded_share(exchanges.rows["session_index"], now)
+                exchanges = self._queue_exchanges(
+                    exchanges, is_over_share & ~exchanges.rows["body"]["is_poll"], now
+                )
+            skipped = exchanges.take_rows(np.array(self._answer_exchanges(exchanges, timer), np.int64))
+            session_indexes = exchanges.rows["session_index"][timer.indexes]
+            self._queue.charge_immediate_answers(session_indexes, np.array(timer.seconds), now)
+            await asyncio.sleep(0)
+
+    def _queue_exchanges(self, batch: Exchanges, is_queued: BoolArray, now: float) -> Exchanges:
+        """Return the other exchanges."""
+        if (others := batch.select_rows(~is_queued)) is not batch:
+            self._queue.add_exchanges(batch.select_rows(is_queued), now)
+        return others
 
     async def _confirm_batches(self) -> None:
         interval_seconds = max(
@@ -121,6 +161,7 @@ class GatewayService:
         )
         while True:
             start_time = time.monotonic()
+            self.admission.admit_next_batch()
             self._has_requests.clear()
             await self._serve_batch()
             await asyncio.sleep(start_time + interval_seconds - time.monotonic())
@@ -138,7 +179,7 @@ class GatewayService:
         has_archive_changed = self._follower.state.head_index > previous_head_index
         await self.admission.recheck_unknown(unknown_batch, has_archive_changed)
 
-    async def _answer_batch(self, batch: list[Exchange], reason: RefusalReason | None) -> None:
+    async def _answer_batch(self, batch: Exchanges, reason: RefusalReason | None) -> None:
         if reason != self._refusal_reason:
             if reason is None:
                 logger.info("serving requests again")
@@ -146,32 +187,32 @@ class GatewayService:
                 logger.warning("refusing every request", extra={"fields": {"reason": reason.name.lower()}})
         self._refusal_reason, self._is_confirmed = reason, reason is None
         if reason is not None:
-            batch += self._gateway.take_unconfirmed() + self._gateway.take_waiting()
-            self._gateway.refuse_exchanges(batch + self._queue.take_expired(math.inf), reason)
+            others = (
+                self._gateway.take_unconfirmed(),
+                self._gateway.take_waiting(),
+                self._queue.take_expired(math.inf),
+            )
+            self._gateway.refuse_exchanges(join_batches([batch, *others]), reason)
             return
-        self.reports.record_confirmation(self._follower.state.head_index)
-        async for exchange in iterate_in_slices(batch):
-            now = self._get_fleet_time()
-            if self._gateway.has_cached_answer(exchange) and not has_exceeded_share(exchange.session, now):
-                charge_immediate_answer(exchange.session, self._answer_exchange(exchange), now)
-            else:
-                self._queue.add_exchange(exchange, now)
-                self._has_queued_exchanges.set()
+        self._contacts.start_run(self._follower.state.head_index)
+        await self._answer_in_slices(batch, may_queue=True)
+        if self._queue:
+            self._has_queued_exchanges.set()
 
     async def _serve_queue(self) -> None:
         while True:
             await self._has_queued_exchanges.wait()
-            now, slice_seconds = self._get_fleet_time(), 0.0
+            now, timer = self._get_fleet_time(), RowTimer()
             expired = self._queue.take_expired(now - MAX_QUEUE_SECONDS * self._time_scale)
             self._gateway.refuse_exchanges(expired, RefusalReason.OVERLOADED)
-            while self._queue and slice_seconds < SLICE_SECONDS:
-                exchange = self._queue.take_next()
-                cpu_seconds = self._answer_exchange(exchange)
-                charge_device(exchange.session, cpu_seconds, now)
-                slice_seconds += cpu_seconds
+            batch = self._queue.get_first(_QUEUE_BATCH_SIZE)
+            self._queue.remove_first(set(self._answer_exchanges(batch, timer)))
+            self._queue.charge_devices(
+                batch.rows["session_index"][timer.indexes], np.array(timer.seconds), now
+            )
             if not self._queue:
                 self._has_queued_exchanges.clear()
-            await asyncio.sleep(slice_seconds * (1 / _QUEUE_SHARE - 1))
+            await asyncio.sleep(sum(timer.seconds) * (1 / _QUEUE_SHARE - 1))
 
     async def _synchronize_archive(self) -> RefusalReason | None:
         """Bring the archive to a head that a majority confirms, or return why that failed."""
@@ -182,51 +223,46 @@ class GatewayService:
         is_current = await self._follower.wait_for_index(head_index, ARCHIVE_TIMEOUT_SECONDS)
         return None if is_current else RefusalReason.CATCHING_UP
 
-    def _answer_exchange(self, exchange: Exchange) -> float:
-        """Return the seconds that the answer took."""
-        start_time = time.monotonic()
+    def _answer_exchanges(self, batch: Exchanges, timer: RowTimer | None) -> list[int]:
+        """Return the indexes of the rows for which `timer` left no time."""
+        # A batch's replies leave together, so one check of the repository's contact covers them.
+        self._gateway.grants_leases = self.may_grant_leases(self._follower.state)
         try:
-            self._gateway.answer_exchanges([exchange], start_time * self._time_scale)
+            return self._gateway.answer_exchanges(
+                batch, self._get_fleet_time(), timer.limit_rows if timer else iter
+            )
         except sqlite3.DatabaseError:
             raise
         except Exception:  # a defect must not end the worker and discard all pending submissions
-            logger.exception("cannot answer agent_index=%d", exchange.session.agent_index)
-            self._gateway.counters["dropped_internal_error"] += 1
-            exchange.send([])
-        return time.monotonic() - start_time
+            if middle := len(batch) // 2:
+                return self._answer_exchanges(batch[:middle], None) + self._answer_exchanges(
+                    batch[middle:], None
+                )
+            logger.exception("cannot answer agent_index=%d", batch.rows["agent_index"][0])
+            self.responder.drop_requests(batch, "dropped_internal_error")
+            return []
 
     def list_peer_routes(self) -> list[web.RouteDef]:
         return [
             web.post(CANDIDATES_PATH, self._serve_candidates),
-            web.get(REPORTS_PATH, self._serve_reports),
             web.get(STATUS_PATH, self._serve_status),
         ]
 
     async def _serve_candidates(self, request: web.Request) -> web.Response:
         query = msgspec.msgpack.decode(await request.read(), type=CandidateQuery)
         if query.span is None:
-            return create_document_response(
-                self._gateway.pending.list_candidates(lambda _: True, query.block_index)
+            candidates, cursor = self._gateway.pending.list_new_candidates(
+                query.block_index, self._gateway.scheduler.expects_submissions, query.cursor
             )
+            response = create_document_response(candidates)
+            response.headers[CURSOR_HEADER] = cursor
+            return response
         first_arrival = self._arrival_counts.get(query.omits_pull_id, 0)
         if query.pull_id:
             self._arrival_counts = {query.pull_id: self._gateway.pending.arrival_count}
         return create_document_response(
             self._gateway.list_candidates(query.span, query.block_index, first_arrival)
         )
-
-    def _list_reports(self, max_age_seconds: float) -> Records:
-        sessions = self._gateway.list_sessions()
-        return list_reports(sessions, self._get_fleet_time(), self._time_scale, max_age_seconds)
-
-    async def _serve_reports(self, request: web.Request) -> web.Response:
-        max_age_seconds = float(request.query["max_age_seconds"])
-        if (instance_id := request.query.get("instance_id")) is None:
-            records = self.reports.list_records(max_age_seconds)
-            return create_document_response(convert_records(records, REPORT_RECORD).tobytes())
-        self.reports.record_clock(float(request.query["unix_time"]))
-        head_index = self._follower.state.head_index
-        return create_document_response(self.reports.create_batch(head_index, max_age_seconds, instance_id))
 
     async def _serve_status(self, request: web.Request) -> web.Response:
         reason = self._refusal_reason or RefusalReason.CATCHING_UP

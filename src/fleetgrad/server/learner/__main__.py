@@ -6,7 +6,7 @@ import os
 from collections.abc import Callable
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
-from fleetgrad.coordinator.slots import SlotAssigner
+from fleetgrad.coordinator.keys import open_secrets
 from fleetgrad.server.connections import create_local_etcd_client, create_session
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.heartbeat import Heartbeat, send_heartbeats
@@ -16,8 +16,10 @@ from fleetgrad.server.learner.job import JobLearner
 from fleetgrad.server.learner.mirror import PendingMirror
 from fleetgrad.server.learner.service import LearnerService, StepTimeoutError, get_step_timeout_seconds
 from fleetgrad.server.learner.worker import StepError, StepWorker
+from fleetgrad.server.peer_tasks import run_peer_tasks
+from fleetgrad.server.replica_history import create_replica_history
 from fleetgrad.server.runtime import create_argument_parser, run_process
-from fleetgrad.server.tls import load_server_private_key
+from fleetgrad.server.server_keys import exit_at_replacement, wait_for_current_key
 from fleetgrad.storage.commit_log import CommitLog
 
 WITHDRAWAL_SECONDS = 2 * TAKEOVER_SECONDS
@@ -40,12 +42,19 @@ async def _run_terms(create_election: Callable[[], LearnerElection], service: Le
 
 async def serve_learner(config: ReplicaConfig) -> None:
     follower = ArchiveFollower(config.archive_path)
-    server_private_key = load_server_private_key(config)
-    learner = JobLearner(config, follower, server_private_key)
+    server_private_key = await wait_for_current_key(config, follower)
+    exit_at_replacement(follower)
+    secrets = open_secrets(follower.state, server_private_key)
+    learner = JobLearner(config, follower, secrets.learner_secret)
     mirror = PendingMirror(follower.archive, server_private_key)
-    gateway_urls = [replica.format_url(port) for replica in config.peers for port in replica.gateway_ports]
-    gateway_urls += map(config.format_local_url, config.address.gateway_ports)
-    worker = StepWorker(config.archive_path, learner, SlotAssigner(server_private_key))
+    worker = StepWorker(
+        config.archive_path, learner, secrets.create_slot_assigner(), create_replica_history(config)
+    )
+
+    def list_gateway_urls() -> list[str]:
+        peers = config.apply_membership(follower.state.membership).peers
+        urls = [replica.format_url(port) for replica in peers for port in replica.gateway_ports]
+        return [*urls, *map(config.format_local_url, config.address.gateway_ports)]
 
     def create_heartbeat() -> Heartbeat:
         return Heartbeat(get_step_timeout_seconds(follower.state), worker.describe_failure(follower.state))
@@ -53,7 +62,7 @@ async def serve_learner(config: ReplicaConfig) -> None:
     def get_priority() -> int:
         if worker.describe_failure(follower.state):
             return 0
-        return sum(mirror.is_reachable.get(url, False) for url in gateway_urls)
+        return sum(mirror.is_reachable.get(url, False) for url in list_gateway_urls())
 
     def create_election() -> LearnerElection:
         return LearnerElection(config, lambda index: follower.state.head_index >= index, get_priority)
@@ -65,14 +74,13 @@ async def serve_learner(config: ReplicaConfig) -> None:
         service = LearnerService(
             follower,
             CommitLog(create_local_etcd_client(config, session)),
-            CandidateCollector(session, gateway_urls),
+            CandidateCollector(session, list_gateway_urls),
             mirror,
             worker,
         )
         tasks.create_task(follower.poll_archive(0.01))
         tasks.create_task(learner.follow_updates())
-        for url in gateway_urls:
-            tasks.create_task(mirror.poll_gateway(session, url))
+        tasks.create_task(run_peer_tasks(list_gateway_urls, lambda url: mirror.poll_gateway(session, url)))
         tasks.create_task(_run_terms(create_election, service))
 
 

@@ -4,14 +4,14 @@ import asyncio
 import logging
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 import aiohttp
 import msgspec
 
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.state import State
-from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH, CandidateQuery
+from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH, CURSOR_HEADER, CandidateQuery
 
 DEFAULT_WAIT_SECONDS = 0.4
 SUSPECTED_WAIT_SECONDS = 0.1
@@ -26,15 +26,15 @@ logger = logging.getLogger(__name__)
 
 async def fetch_candidates(
     session: aiohttp.ClientSession, url: str, query: CandidateQuery
-) -> list[Candidate]:
-    """Raises one of `FETCH_ERRORS`."""
+) -> tuple[list[Candidate], str]:
+    """Return the candidates and the cursor, if the response has one. Raises one of `FETCH_ERRORS`."""
     async with (
         asyncio.timeout(MAX_WAIT_SECONDS),
         session.post(
             url + CANDIDATES_PATH, data=msgspec.msgpack.encode(query), raise_for_status=True
         ) as response,
     ):
-        return _DECODER.decode(await response.read())
+        return _DECODER.decode(await response.read()), response.headers.get(CURSOR_HEADER, "")
 
 
 class CandidateCollector:
@@ -45,9 +45,12 @@ class CandidateCollector:
     without them, the caller waits longer with `collect_late_candidates`.
     """
 
-    def __init__(self, session: aiohttp.ClientSession, gateway_urls: Iterable[str]) -> None:
+    def __init__(
+        self, session: aiohttp.ClientSession, list_gateway_urls: Callable[[], Iterable[str]]
+    ) -> None:
         self._session = session
-        self._wait_seconds = dict.fromkeys(gateway_urls, DEFAULT_WAIT_SECONDS)
+        self._list_gateway_urls = list_gateway_urls
+        self._wait_seconds: dict[str, float] = {}
         self._pulled_round_index = 0
         self._requests: set[asyncio.Task[list[Candidate]]] = set()
         self._late_requests: list[asyncio.Task[list[Candidate]]] = []
@@ -63,8 +66,11 @@ class CandidateCollector:
         After a call with `is_early`, the next one for the same round transfers only the later arrivals.
         """
         if state.round_index > self._pulled_round_index + 1:  # as a standby, it has not seen workers recover
-            self._wait_seconds = dict.fromkeys(self._wait_seconds, DEFAULT_WAIT_SECONDS)
+            self._wait_seconds.clear()
             self._timed_out_urls.clear()
+        self._wait_seconds = {
+            url: self._wait_seconds.get(url, DEFAULT_WAIT_SECONDS) for url in self._list_gateway_urls()
+        }
         self._pulled_round_index = state.round_index
         query = CandidateQuery(state.slot_span, state.active_block, os.urandom(8) if is_early else b"")
         start_time = time.monotonic()
@@ -115,7 +121,7 @@ class CandidateCollector:
             query = msgspec.structs.replace(query, omits_pull_id=early_query.pull_id)
         else:
             candidates = []
-        candidates = candidates + await fetch_candidates(self._session, url, query)
+        candidates = candidates + (await fetch_candidates(self._session, url, query))[0]
         if query.pull_id:
             self._early_responses[url] = query, candidates
         return candidates

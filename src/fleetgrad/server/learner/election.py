@@ -6,7 +6,8 @@ that wastes a learning step and nothing else, because every append is a compare-
 A candidate starts to close a due round after `SUSPICION_SECONDS`, so that its step overlaps the election.
 It also replaces a live leader whose priority has been below its own for `PREEMPTION_SECONDS`, provided that
 it can commit a write well within `TAKEOVER_SECONDS`.
-An etcd lease would be too slow: a new etcd leader restarts every lease (journal/learner-election.md).
+An etcd lease would be too slow: a new etcd leader restarts every lease
+(journal/decisions/learner-election.md).
 """
 
 import asyncio
@@ -18,7 +19,7 @@ import time
 from collections.abc import Callable
 from typing import Self
 
-from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.config.replica import Membership, ReplicaConfig
 from fleetgrad.server.archiver.client import ArchiverClient
 from fleetgrad.server.connections import create_local_etcd_client, create_session
 from fleetgrad.storage.commit_log import KEY_PREFIX, CommitLog
@@ -115,9 +116,10 @@ class LearnerElection:
         """True while another replica's heartbeat is overdue, unless a takeover has long been impossible."""
         return self._is_leader_suspected and time.monotonic() < self._takeover_time + 2 * TAKEOVER_SECONDS
 
-    def list_suspected_gateway_urls(self) -> list[str]:
+    def list_suspected_gateway_urls(self, membership: Membership | None) -> list[str]:
         suspected_name = self.leader_name if self.is_leader_suspected else None
-        replicas = [replica for replica in self._config.peers if replica.name == suspected_name]
+        peers = self._config.apply_membership(membership).peers
+        replicas = [replica for replica in peers if replica.name == suspected_name]
         return [replica.format_url(port) for replica in replicas for port in replica.gateway_ports]
 
     async def _run(self) -> None:

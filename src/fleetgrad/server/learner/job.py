@@ -45,11 +45,11 @@ def _create_simulator(stored_job: Job, spec: PolicySpec) -> Simulator:
 class JobLearner:
     """Builds a new learner whenever the job changes. Its seed is secret, so agents cannot predict samples."""
 
-    def __init__(self, config: ReplicaConfig, follower: ArchiveFollower, server_private_key: bytes) -> None:
+    def __init__(self, config: ReplicaConfig, follower: ArchiveFollower, secret: bytes) -> None:
         self._problem_path = get_job_problem_path(config)
         self._follower = follower
         self._archive = open_replica_archive(config.archive_path, page_cache_mib=1)
-        seed = hashlib.blake2b(key=server_private_key, person=b"fleetgrad-seed", digest_size=7).digest()
+        seed = hashlib.blake2b(key=secret, person=b"fleetgrad-seed", digest_size=7).digest()
         self._seed = int.from_bytes(seed, "little")
         self._lock = threading.Lock()
         self._learner: IncrementalLearner | None = None

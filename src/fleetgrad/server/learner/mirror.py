@@ -1,16 +1,20 @@
-"""Every learner's copy of the pending submissions, so that losing a replica does not pause a round.
+"""Every learner's copy of the pending submissions, so that a replica's loss costs its agents no slot.
 
-A replica holds a third of a round, and its agents were told to wait. Without their submissions, a round of
-the default size falls to about the minimum row count (journal/pending-mirror.md).
+Invariant: up to `_MAX_ROUND_SIZE`, the copy has each submission with a sampled slot that a gateway held at
+its last poll, until a round decides it or the active block changes. A poll transfers only the new arrivals
+(journal/decisions/pending-mirror.md, journal/decisions/incremental-mirror.md).
 """
 
 import asyncio
 import time
+from collections.abc import Iterable
+from itertools import compress
 
 import aiohttp
 
-from fleetgrad.coordinator.pending import Candidate
-from fleetgrad.coordinator.slots import SlotAssigner
+from fleetgrad.coordinator.keys import open_secrets
+from fleetgrad.coordinator.pending import Candidate, get_agent_indexes
+from fleetgrad.coordinator.sampling import get_sample_size
 from fleetgrad.coordinator.state import State
 from fleetgrad.server.connections import fetch_document
 from fleetgrad.server.gateway.peer_api import STATUS_PATH, CandidateQuery, GatewayStatus
@@ -18,21 +22,24 @@ from fleetgrad.server.learner.candidates import FETCH_ERRORS, MAX_WAIT_SECONDS, 
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.storage.archive import Archive
 
-MAX_MIRRORED_ROUND_SIZE = 1000
-"""In larger rounds the adversary bound has a smaller tail, so two replicas alone hold enough rows."""
-_POLLS_PER_ROUND = 20
+_MAX_ROUND_SIZE = 5000
+"""Above the default sample size. A larger one is set for throughput, which the copies would lower."""
+_MAX_FORMAT_1_ROUND_SIZE = 1000
+"""A gateway of release 0.7.0 has no cursor, and answers each poll with all that it holds."""
+_POLLS_PER_ROUND = 60
 _MIN_INTERVAL_SECONDS, _MAX_INTERVAL_SECONDS = 0.35, 2.0
 _MAX_DUTY_CYCLE = 0.05
 
 
 def estimate_round_size(state: State) -> float:
-    return max(state.active_count, state.config.min_active_agents) / state.window.round_count
+    slot_count = max(state.active_count, state.config.min_active_agents) / state.window.round_count
+    return min(slot_count, get_sample_size(state.config)) if state.log_format > 1 else slot_count
 
 
 class PendingMirror:
     def __init__(self, archive: Archive, server_private_key: bytes) -> None:
         self._archive = archive
-        self._slots = SlotAssigner(server_private_key)
+        self._slots = open_secrets(archive.state, server_private_key).create_slot_assigner()
         self._candidates: dict[tuple[int, int], Candidate] = {}
         self._block_index = archive.state.active_block
         self._pruned_index = archive.head_index
@@ -56,25 +63,28 @@ class PendingMirror:
                 if key not in decided_keys and candidate.agent_index not in revoked
             }
 
-    def list_candidates(self, state: State) -> list[Candidate]:
-        """Return those with a slot in the open span. `compute_round` drops duplicates and decided keys."""
+    def list_candidates(self, state: State, pulled: Iterable[Candidate] = ()) -> list[Candidate]:
+        """Return those with a slot in the open span, except `pulled`. `compute_round` drops decided keys."""
         if state.active_block != self._block_index:
             return []
-        span = state.slot_span
-        return [c for c in self._candidates.values() if self._slots.has_slot(c.agent_index, span)]
+        pulled_keys = {(candidate.agent_index, candidate.sequence) for candidate in pulled}
+        candidates = [candidate for key, candidate in self._candidates.items() if key not in pulled_keys]
+        has_slots = self._slots.has_slots(get_agent_indexes(candidates), state.slot_span)
+        return list(compress(candidates, has_slots.tolist()))
 
     async def poll_gateway(self, session: aiohttp.ClientSession, url: str) -> None:
-        previous_seconds = 0.0
+        previous_seconds, cursor = 0.0, ""
         while True:
             state, response_seconds = self._archive.state, 0.0
-            candidates = []
-            if estimate_round_size(state) <= MAX_MIRRORED_ROUND_SIZE:
+            candidates: list[Candidate] = []
+            max_round_size = _MAX_ROUND_SIZE if state.log_format > 1 else _MAX_FORMAT_1_ROUND_SIZE
+            if estimate_round_size(state) <= max_round_size:
                 start_time = time.monotonic()
                 try:
-                    candidates = await fetch_candidates(
-                        session, url, CandidateQuery(None, state.active_block)
+                    candidates, cursor = await fetch_candidates(
+                        session, url, CandidateQuery(None, state.active_block, cursor=cursor)
                     )
-                    response_seconds = time.monotonic() - start_time
+                    response_seconds = 0.0 if cursor else time.monotonic() - start_time
                     self.is_reachable[url] = True
                 except FETCH_ERRORS:
                     self.is_reachable[url] = False

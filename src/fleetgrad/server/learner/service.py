@@ -7,6 +7,7 @@ from collections.abc import Awaitable
 from dataclasses import dataclass
 from typing import Protocol, TypeVar
 
+from fleetgrad.config.replica import Membership
 from fleetgrad.coordinator.commit import (
     Action,
     AppendEntry,
@@ -66,7 +67,7 @@ class Election(Protocol):
     @property
     def is_leader_suspected(self) -> bool: ...
 
-    def list_suspected_gateway_urls(self) -> list[str]: ...
+    def list_suspected_gateway_urls(self, membership: Membership | None) -> list[str]: ...
 
 
 def get_step_timeout_seconds(state: State) -> float:
@@ -131,7 +132,9 @@ class LearnerService:
             if worker.preparation_seconds > timeout_seconds:
                 raise StepTimeoutError(f"the preparation exceeded timeout_seconds={timeout_seconds}")
             remaining_seconds = follower.clock.get_earliest_close_time(follower.state) - time.monotonic()
-            if remaining_seconds > 0:
+            if follower.state.fence_reason:
+                await asyncio.Event().wait()
+            elif remaining_seconds > 0:
                 if self._is_preparation_due(election, remaining_seconds):
                     worker.start_preparation(follower.state)
                 if self._is_early_pull_due(election, remaining_seconds):
@@ -166,7 +169,7 @@ class LearnerService:
         state = self._follower.state
         self._early_round_index = state.round_index
         candidates = await self._collector.collect_candidates(
-            state, election.list_suspected_gateway_urls(), is_early=True
+            state, election.list_suspected_gateway_urls(state.membership), is_early=True
         )
         await self._wait_for_worker(self._worker.prepare_rows(candidates))
 
@@ -202,10 +205,10 @@ class LearnerService:
         match action:
             case PullCandidates(state):
                 candidates = await self._collector.collect_candidates(
-                    state, election.list_suspected_gateway_urls()
+                    state, election.list_suspected_gateway_urls(state.membership)
                 )
                 times.pull_end_time = time.monotonic()
-                return candidates + self._mirror.list_candidates(state)
+                return candidates + self._mirror.list_candidates(state, candidates)
             case PullLateCandidates(state):
                 wait_seconds = LATE_WAIT_SHARE * get_round_wall_seconds(state)
                 if candidates := await self._collector.collect_late_candidates(wait_seconds):
@@ -223,7 +226,11 @@ class LearnerService:
                 times.step_end_time = now = time.monotonic()
                 clock = self._follower.clock
                 times.next_close_time = clock.choose_next_close_time(state, times.start_time, now)
-                return ClockReading(time.time(), (times.next_close_time - now) * state.config.time_scale)
+                return ClockReading(
+                    time.time(),
+                    (times.next_close_time - now) * state.config.time_scale,
+                    self._follower.measure_open_seconds(state.round_index),
+                )
             case AppendEntry(index, data):
                 return await self._append_entry(index, data)
             case WaitForEntry(index):

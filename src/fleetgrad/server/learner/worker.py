@@ -19,6 +19,7 @@ from fleetgrad.coordinator.state import State
 from fleetgrad.errors import FleetgradError
 from fleetgrad.learning.interface import GradientBatch, IncrementalLearner, Learner, StepContext, StepResult
 from fleetgrad.storage.archive import open_replica_archive
+from fleetgrad.storage.history import HistorySource
 
 logger = logging.getLogger(__name__)
 
@@ -78,9 +79,11 @@ class _GuardedLearner:
 
 
 class StepWorker:
-    def __init__(self, archive_path: Path, learner: Learner, slots: SlotAssigner) -> None:
+    def __init__(
+        self, archive_path: Path, learner: Learner, slots: SlotAssigner, history: HistorySource | None = None
+    ) -> None:
         self.archive_path, self.slots = archive_path, slots
-        self._archive = open_replica_archive(archive_path)
+        self._archive = open_replica_archive(archive_path, history=history)
         self._learner = _GuardedLearner(learner)
         self._incremental_learner = learner if isinstance(learner, IncrementalLearner) else None
         self._early_rows: EarlyRows | None = None

@@ -14,9 +14,10 @@ from fleetgrad.server.supervisor.processes import MonitoredProcess, build_module
 
 _POLL_SECONDS = 0.1
 _ENVIRONMENTS = {
-    # glibc's arena per thread would keep each reader thread's peak resident (journal/bounded-state.md).
+    # glibc's arena per thread would keep each reader thread's peak resident
+    # (journal/decisions/bounded-state.md).
     "admin": {"MALLOC_ARENA_MAX": "1"},
-    # Otherwise every round faults its matrices in again (journal/round-latency.md).
+    # Otherwise every round faults its matrices in again (journal/decisions/round-latency.md).
     "learner": {"MALLOC_MMAP_THRESHOLD_": str(2**25), "MALLOC_TRIM_THRESHOLD_": str(2**27)},
 }
 

@@ -63,7 +63,8 @@ def prepare_data_directory(config: ReplicaConfig) -> str:
         foreign_paths = [path for path in initial_paths if path != config.initial_archive_path]
         if data_id != config.cluster_id:
             # The archive and the marker identify the others, so they move last.
-            foreign_paths += [config.etcd_gate_path, config.etcd_path, config.device_reports_path]
+            foreign_paths += [config.etcd_gate_path, config.etcd_path]
+            foreign_paths += [*config.data_path.glob("devices-*"), *config.data_path.glob("*-reports")]
             foreign_paths += [config.releases_path, config.archive_path.parent, config.marker_path]
         _move_paths(foreign_paths, config.data_path / f"other-cluster-{time.time_ns()}")
         _install_initial_archive(config)

@@ -10,11 +10,13 @@ from collections import deque
 from pathlib import Path
 
 MAX_DISK_SYNC_SECONDS = 0.05
-"""Gateways refused no request at 0.09 s, and a tenth of them at 0.2 s (journal/silent-failover.md)."""
+"""Gateways refused no request at 0.09 s, and a tenth of them at 0.2 s.
+
+See journal/decisions/silent-failover.md.
+"""
 _INTERVAL_SECONDS = 2.0
 _SAMPLE_COUNT = 15
 _PAGE = b"\x01" * 4096
-"""Release 0.6.0 writes zeros, from its start on."""
 
 
 def describe_slow_disk(sync_seconds: float | None) -> str:
@@ -38,13 +40,6 @@ class DiskProbe:
         if start_time is not None and (age_seconds := time.monotonic() - start_time) > _INTERVAL_SECONDS:
             return round(age_seconds, 4)
         return round(statistics.median(self._samples), 4) if self._samples else None
-
-    def has_current_page(self) -> bool:
-        """Before `sample_latency` starts, True implies that the previous run was later than release 0.6.0."""
-        try:
-            return self._path.read_bytes() == _PAGE
-        except OSError:
-            return False
 
     async def sample_latency(self) -> None:
         while True:

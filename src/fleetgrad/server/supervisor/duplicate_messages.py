@@ -2,7 +2,7 @@
 
 The leader queues a copy of its first message for each heartbeat response, until the member acknowledges it.
 A reset of the stream discards that queue, but makes the leader repeat its next message in the same way.
-journal/backlog-3-slow-rejoin-over-a-narrow-link.md has the measurements.
+journal/bugs/replicas/backlog-3-slow-rejoin-over-a-narrow-link.md has the measurements.
 """
 
 import time

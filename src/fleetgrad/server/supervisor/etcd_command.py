@@ -7,7 +7,7 @@ from pathlib import Path
 from typing import Literal
 
 from fleetgrad.config.replica import ReplicaConfig, format_url
-from fleetgrad.server.supervisor.membership import format_peer_url
+from fleetgrad.server.supervisor.reconciler import format_peer_url
 from fleetgrad.server.tls import CERTIFICATE_FILE, PRIVATE_KEY_FILE, REPLICA_AUTHORITY_FILE
 
 _MIN_ELECTION_TICKS = 5
@@ -16,7 +16,10 @@ _MAX_ELECTION_TICKS = 10
 
 
 def _choose_election_ticks(config: ReplicaConfig) -> int:
-    """Give each member another timeout, so that split votes rarely repeat (journal/election-timeouts.md)."""
+    """Give each member another timeout, so that split votes rarely repeat.
+
+    See journal/decisions/election-timeouts.md.
+    """
     exponent = config.replicas.index(config.address) / (len(config.replicas) - 1)
     return round(_MIN_ELECTION_TICKS * math.pow(_MAX_ELECTION_TICKS / _MIN_ELECTION_TICKS, exponent))
 

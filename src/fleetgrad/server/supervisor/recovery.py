@@ -2,16 +2,18 @@
 
 Raft assumes that a voter never forgets what it acknowledged. A member that returns with an old or empty
 disk breaks that assumption, and can elect a leader that lacks a committed entry. So a member resumes voting
-only if nothing contradicts its disk. docs/recovery.md gives the rules; journal/recovery.md gives the reasons.
+only if nothing contradicts its disk. docs/recovery.md gives the rules; journal/decisions/recovery.md gives
+the reasons.
 """
 
 import enum
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from fleetgrad.server.supervisor.markers import RaftProgress
+from fleetgrad.config.replica import compute_majority
+from fleetgrad.server.supervisor.markers import Marker, RaftProgress
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
 
 START_DEFECT = "etcd cannot start from its directory"
@@ -47,7 +49,7 @@ def merge_progress(reports: Sequence[ReplicaReport]) -> dict[str, RaftProgress]:
     merged: dict[str, RaftProgress] = {}
     for report in reports:
         observations = list(report.marker.progress.items())
-        if report.position is not None:
+        if report.position is not None and not report.is_provisional:
             observations.append(
                 (report.name, RaftProgress(report.position.term, report.position.commit_index))
             )
@@ -94,20 +96,37 @@ def list_stalled_names(peers: Sequence[ReplicaReport]) -> list[str]:
     ]
 
 
-def _is_machine_replaced(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_count: int) -> bool:
+def _is_machine_replaced(own: ReplicaReport, peers: Sequence[ReplicaReport], majority_count: int) -> bool:
     """A stale report may name this machine's previous disk, so a majority of current voters overrides it."""
     current_peers = [peer for peer in peers if not peer.is_stale]
-    if sum(peer.has_quorum for peer in current_peers) > replica_count // 2:
+    if sum(peer.has_quorum for peer in current_peers) >= majority_count:
         peers = current_peers
     return any(peer.peer_disk_ids.get(own.name, own.marker.disk_id) != own.marker.disk_id for peer in peers)
 
 
-def decide_start(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_count: int) -> StartDecision:
-    """Decide for the stopped member of `own`, given the reports of the peers that answered."""
-    reports = [own, *peers]
-    if len(reports) <= replica_count // 2:
+def _do_all_answer(
+    reports: Sequence[ReplicaReport], replica_count: int, inactive_names: Collection[str]
+) -> bool:
+    """A replica that was added, but whose member no peer has ever seen, has no vote and need not answer."""
+    unstarted_names = set(inactive_names).difference(merge_progress(reports), (r.name for r in reports))
+    return len(reports) + len(unstarted_names) >= replica_count
+
+
+def decide_start(
+    own: ReplicaReport,
+    peers: Sequence[ReplicaReport],
+    replica_count: int,
+    inactive_names: Collection[str] = (),
+) -> StartDecision:
+    """Decide for the stopped member of `own`, given the reports of the peers that answered.
+
+    `replica_count` includes `inactive_names`, the replicas that are joining or leaving.
+    """
+    reports, active_count = [own, *peers], replica_count - len(inactive_names)
+    majority_count = compute_majority(active_count)
+    if (answer_count := sum(report.name not in inactive_names for report in reports)) < majority_count:
         return StartDecision(
-            Action.WAIT, f"{len(reports)} of {replica_count} replicas answer; a majority must"
+            Action.WAIT, f"{answer_count} of {active_count} replicas answer; a majority must"
         )
     if gap := find_archive_gap(own, peers):
         return StartDecision(Action.WAIT, gap)
@@ -119,18 +138,20 @@ def decide_start(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_cou
         own.marker.disk_id in r.marker.initial_member_disk_ids for r in reports
     ):
         return StartDecision(Action.CREATE, "this disk is an initial member")
-    if _is_machine_replaced(own, peers, replica_count):
+    if _is_machine_replaced(own, peers, majority_count):
         # A replaced machine that returns must not evict its replacement.
         return StartDecision(Action.WAIT, f"{defect}; the peers reach another machine as {own.name}")
     if any(peer.has_quorum for peer in peers):
         return StartDecision(Action.REJOIN, defect)
-    if len(reports) < replica_count:
+    if not _do_all_answer(reports, replica_count, inactive_names):
         return StartDecision(
             Action.WAIT, f"{defect}; the other replicas must form a quorum, or all must answer"
         )
     if not progress:
         return _decide_creation(reports)
-    return _decide_reinstatement(own, reports, defect, max(p.commit_index for p in progress.values()))
+    return _decide_reinstatement(
+        replace(own, marker=replace(own.marker, defect=defect)), peers, majority_count
+    )
 
 
 def _decide_creation(reports: Sequence[ReplicaReport]) -> StartDecision:
@@ -145,55 +166,75 @@ def _get_last_entries(reports: Sequence[ReplicaReport]) -> dict[str, tuple[int, 
     return {r.name: r.position.last_entry for r in reports if r.position and not r.is_disconnected_non_voter}
 
 
-def is_log_redundant(report: ReplicaReport, others: Sequence[ReplicaReport]) -> bool:
-    """Return whether the highest log of `others` has each change in `report`'s log that may be committed.
+def _get_commit_index(reports: Sequence[ReplicaReport]) -> int:
+    return max((progress.commit_index for progress in merge_progress(reports).values()), default=0)
 
-    The commit index on disk does not suffice: etcd writes it only with the next entry.
+
+def list_complete_names(reports: Sequence[ReplicaReport]) -> list[str]:
+    """Return the disks that have each entry which is on any disk and may be committed.
+
+    Of a member that cannot start, only appends and changes of membership count. Its commit index does not
+    suffice: etcd writes it only with the next entry.
     """
-    if report.position is None:
-        return True
-    highest_entry = max(_get_last_entries(others).values(), default=(0, 0))
-    commit_index = max(progress.commit_index for progress in merge_progress([report, *others]).values())
-    required_entry = report.last_required_entry or report.position.last_entry
-    return highest_entry >= required_entry and highest_entry[1] >= commit_index
+    last_entries = _get_last_entries(reports)
+    required_entries = last_entries | {
+        r.name: r.last_required_entry or last_entries[r.name]
+        for r in reports
+        if r.name in last_entries and (r.is_etcd_failing or r.marker.defect == START_DEFECT)
+    }
+    return [
+        report.name
+        for report in reports
+        if (entry := last_entries.get(report.name)) and not report.is_provisional
+        if entry >= max(required_entries.values()) and entry[1] >= _get_commit_index(reports)
+    ]
 
 
-def _select_candidate_disks(reports: Sequence[ReplicaReport]) -> Sequence[ReplicaReport]:
-    """Omit the disks with `START_DEFECT`, unless a majority needs their votes or their entries."""
-    usable = [report for report in reports if report.marker.defect != START_DEFECT]
-    is_sufficient = len(_get_last_entries(usable)) > len(reports) // 2 and all(
-        is_log_redundant(report, usable) for report in reports if report not in usable
+def _list_blocked_names(reports: Sequence[ReplicaReport], majority_count: int) -> list[str]:
+    """Return the suspect disks that must stay stopped, so that every quorum includes a complete disk.
+
+    The incomplete disks form a queue, of which fewer than a majority may run. A stopped disk only ever moves
+    backwards in it, so an outdated report makes a supervisor wait, but never start.
+    """
+    last_entries, complete_names = _get_last_entries(reports), list_complete_names(reports)
+    queue = sorted(
+        (report for report in reports if report.name in last_entries and report.name not in complete_names),
+        key=lambda r: (not r.marker.defect, -(r.marker.deferral_number or 0), last_entries[r.name], r.name),
+        reverse=True,
     )
-    return usable if is_sufficient else reports
+    return [report.name for report in queue[majority_count - 1 :] if report.marker.defect]
 
 
-def may_exclude_disk(own: ReplicaReport, peers: Sequence[ReplicaReport], replica_count: int) -> bool:
-    """Return whether saving `START_DEFECT` lets a suspect disk be reinstated in place of `own`.
-
-    Each supervisor publishes its member's failure before it fetches `peers`, so two never do this at once.
-    """
-    if len(peers) + 1 < replica_count or any(peer.has_quorum or peer.is_etcd_failing for peer in peers):
-        return False
-    suspects = [peer for peer in peers if peer.position and peer.marker.defect]
-    # A release before 0.7.0 reports no `last_required_entry`, and would wait for the excluded disk to start.
-    if not suspects or any(peer.last_required_entry is None for peer in suspects):
-        return False
-    excluded = replace(own, marker=replace(own.marker, defect=START_DEFECT))
-    return own.is_etcd_failing and excluded not in _select_candidate_disks([excluded, *peers])
+def defer_disk(
+    own: ReplicaReport,
+    peers: Sequence[ReplicaReport],
+    replica_count: int,
+    inactive_names: Collection[str] = (),
+) -> Marker | None:
+    """Return the marker with which a member that cannot start lets a blocked disk try, if there is one."""
+    reports = [own, *peers]
+    if not _do_all_answer(reports, replica_count, inactive_names) or any(peer.has_quorum for peer in peers):
+        return None
+    if own.name in list_complete_names(reports) and own.marker.defect in ("", START_DEFECT):
+        return None
+    if not _list_blocked_names(reports, compute_majority(replica_count - len(inactive_names))):
+        return None
+    deferral_number = 1 + max(report.marker.deferral_number or 0 for report in reports)
+    return replace(own.marker, defect=START_DEFECT, deferral_number=deferral_number)
 
 
 def _decide_reinstatement(
-    own: ReplicaReport, reports: Sequence[ReplicaReport], defect: str, recorded_commit_index: int
+    own: ReplicaReport, peers: Sequence[ReplicaReport], majority_count: int
 ) -> StartDecision:
-    """All replicas answer, but too few of their disks may be trusted to form a quorum.
+    """All replicas answer, and none has a quorum.
 
-    Suspect disks are reinstated one at a time, highest log first, until exactly a majority may run. Every
-    election then needs the vote of the highest log, which holds each committed entry that is on any disk.
+    A complete disk has forgotten nothing that matters, so it may vote. So may some others, as long as every
+    election needs the vote of a complete one.
     """
-    majority_count = len(reports) // 2 + 1
-    last_entries = _get_last_entries(_select_candidate_disks(reports))
-    suspects = [r.name for r in reports if r.name in last_entries and (r.marker.defect or r.name == own.name)]
-    if len(last_entries) - len(suspects) >= majority_count:
+    reports, defect = [own, *peers], own.marker.defect
+    last_entries = _get_last_entries(reports)
+    usable_count = sum(r.name in last_entries and not (r.marker.defect or r.is_etcd_failing) for r in reports)
+    if usable_count >= compute_majority(len(reports)):
         return StartDecision(Action.WAIT, f"{defect}; the other replicas must form a quorum")
     if len(last_entries) < majority_count:
         return StartDecision(
@@ -201,14 +242,13 @@ def _decide_reinstatement(
             f"only {len(last_entries)} of {len(reports)} replicas have an etcd directory; "
             "restore the cluster from an archive (docs/recovery.md)",
         )
-    _, last_index = max(last_entries.values())
-    if last_index < recorded_commit_index:
+    if not list_complete_names(reports):
         return StartDecision(
             Action.WAIT,
-            f"the highest log ends at index={last_index}, but commit_index={recorded_commit_index} was "
-            "recorded; restore the cluster from an archive (docs/recovery.md)",
+            f"the highest log ends at index={max(last_entries.values())[1]}, but "
+            f"commit_index={_get_commit_index(reports)} was recorded; "
+            "restore the cluster from an archive (docs/recovery.md)",
         )
-    next_name = max(suspects, key=lambda name: (last_entries[name], name))
-    if next_name != own.name:
-        return StartDecision(Action.WAIT, f"{defect}; {next_name} has a higher log and starts first")
-    return StartDecision(Action.RESUME, f"{defect}, but no quorum exists and this is the highest stopped log")
+    if own.name not in last_entries or own.name in _list_blocked_names(reports, majority_count):
+        return StartDecision(Action.WAIT, f"{defect}; replicas with higher logs must form a quorum")
+    return StartDecision(Action.RESUME, f"{defect}, but no quorum exists and its vote can lose no entry")

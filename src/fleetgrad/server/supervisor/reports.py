@@ -9,10 +9,11 @@ from pathlib import Path
 import aiohttp
 import msgspec
 
-from fleetgrad.config.replica import ReplicaConfig, ReplicaEndpoints
+from fleetgrad.config.replica import Membership, ReplicaConfig, ReplicaEndpoints
 from fleetgrad.server.archiver.client import ArchiveStatus
 from fleetgrad.server.connections import fetch_document
 from fleetgrad.server.supervisor.markers import Marker
+from fleetgrad.storage.etcd_client import MemberStatus
 from fleetgrad.storage.etcd_wal import LogPosition
 
 REPORT_PATH = "/v1/report"
@@ -74,22 +75,24 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     processes: dict[str, ProcessReport] = {}
     disk_sync_seconds: float | None = None
     release: str = ""
-    """Empty before release 0.5.0."""
     job_problem: str = ""
     """Why this replica neither steps nor evaluates."""
     cluster_id: str = ""
-    """Of the replica's data. Empty if that is unknown, as before release 0.7.0."""
+    """Of the replica's data. Empty if that is unknown."""
     server_key_digest: str = ""
-    """Empty if the replica cannot load its key, and before release 0.7.0."""
+    """Empty if the replica cannot load its key."""
     is_disconnected_non_voter: bool = False
     peer_response_seconds: dict[str, float] = {}
     """The duration of the last request for each peer's report, if it succeeded."""
     disk_free_bytes: int | None = None
-    """None before release 0.7.0."""
     last_required_entry: tuple[int, int] | None = None
     """See `WalReader`. None if it is unknown."""
     is_stale: bool = False
     """The supervisor has not updated its observations for seconds, as on a hung or failed disk."""
+    is_provisional: bool = False
+    """`position` is that of a rejoin, which the replica can still abandon for its previous directory."""
+    membership: Membership | None = None
+    """The latest record in its own archive or in any peer's report."""
 
     @property
     def is_etcd_failing(self) -> bool:
@@ -118,6 +121,34 @@ class ReplicaReport(msgspec.Struct, frozen=True):
     @property
     def is_verified_voter(self) -> bool:
         return self.has_quorum and self.database_state is DatabaseState.VERIFIED
+
+
+def get_role(status: MemberStatus | None) -> EtcdRole:
+    if status is None or not status.leader:
+        return EtcdRole.DISCONNECTED
+    if status.is_learner:
+        return EtcdRole.NON_VOTER
+    return EtcdRole.LEADER if status.leader == status.header.member_id else EtcdRole.FOLLOWER
+
+
+def _get_version(membership: Membership | None) -> int:
+    return membership.version if membership else 0
+
+
+def find_latest_membership(reports: Sequence[ReplicaReport]) -> Membership | None:
+    archived = [report.archive.membership for report in reports if report.archive]
+    return max([*archived, *(report.membership for report in reports)], key=_get_version)
+
+
+def list_ready_names(reports: Sequence[ReplicaReport], membership: Membership | None) -> list[str]:
+    """Return the verified voters that have archived `membership`, and so know it after a restart."""
+    return [
+        r.name
+        for r in reports
+        if r.is_verified_voter
+        and r.archive
+        and _get_version(r.archive.membership) >= _get_version(membership)
+    ]
 
 
 def estimate_write_seconds(own: ReplicaReport, config: ReplicaConfig) -> float:

@@ -27,11 +27,16 @@ from fleetgrad.server.supervisor.disk_probe import DiskProbe
 from fleetgrad.server.supervisor.etcd_member import EtcdMember
 from fleetgrad.server.supervisor.log_file import get_log_path, limit_log_size
 from fleetgrad.server.supervisor.processes import ChildProcess
-from fleetgrad.server.supervisor.reports import REPORT_PATH, get_job_problem_path, read_job_problem
+from fleetgrad.server.supervisor.reports import (
+    REPORT_PATH,
+    ReplicaReport,
+    get_job_problem_path,
+    read_job_problem,
+)
 from fleetgrad.server.supervisor.server_key_check import ServerKeyCheck
 from fleetgrad.server.supervisor.slow_leader import demote_slow_leader
 from fleetgrad.server.supervisor.slow_leader_disk import LeaderDiskMonitor
-from fleetgrad.server.supervisor.systemd import notify_systemd
+from fleetgrad.server.supervisor.systemd import check_readiness, notify_systemd
 from fleetgrad.server.supervisor.tcp_reset import create_expiring_socket
 from fleetgrad.storage.archive_schema import check_archive_format
 from fleetgrad.storage.etcd_binary import find_etcd_binary
@@ -80,28 +85,25 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
         get_job_problem_path(config).unlink(missing_ok=True)  # it describes the previous run's code
         services = Services(config, config_path.absolute(), lock_descriptor, storage_only)
         etcd_process = ChildProcess("etcd", lock_descriptor)
-        key_check = ServerKeyCheck(config, session, storage_only)
+        key_check = ServerKeyCheck(config, storage_only)
         member = EtcdMember(config, session, binary, etcd_process, cluster_id, key_check)
         if not config.cluster_id:
             await member.compare_disk_with_peers()
         processes = [etcd_process, *services.processes]
         disk_probe = DiskProbe(config.data_path)
-        if not disk_probe.has_current_page():
-            # Release 0.6.0 leaves these files in place, and they would conceal the fetches that it served.
-            for worker_index in range(len(config.address.gateway_ports)):
-                config.get_worker_reports_path(worker_index).unlink(missing_ok=True)
 
-        async def handle_report(_: web.Request) -> web.Response:
+        def get_report() -> ReplicaReport:
             process_reports = {process.name: process.get_report() for process in processes}
-            report = replace(
+            return replace(
                 member.report,
                 processes=process_reports,
                 disk_sync_seconds=disk_probe.sync_seconds,
                 disk_free_bytes=disk_probe.free_bytes,
-                is_stale=member.is_report_stale,
                 release=__version__,
             )
-            return create_document_response(replace(report, job_problem=read_job_problem(config)))
+
+        async def handle_report(_: web.Request) -> web.Response:
+            return create_document_response(replace(get_report(), job_problem=read_job_problem(config)))
 
         routes = [web.get(REPORT_PATH, handle_report)]
         try:
@@ -118,7 +120,11 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
                     task_group.create_task(services.run(lambda: member.report.archive)),
                     task_group.create_task(disk_probe.sample_latency()),
                     task_group.create_task(limit_log_size(get_log_path(config_path))),
-                    task_group.create_task(notify_systemd(notify_socket_path)),
+                    task_group.create_task(
+                        notify_systemd(
+                            notify_socket_path, lambda: check_readiness(config, session, get_report())
+                        )
+                    ),
                 ]
                 await stop_requested.wait()
                 for task in tasks:

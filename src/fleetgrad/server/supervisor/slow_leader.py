@@ -67,7 +67,7 @@ async def _pause_process(pid: int, seconds: float) -> None:
 
 
 async def demote_slow_leader(
-    config: ReplicaConfig,
+    file_config: ReplicaConfig,
     session: aiohttp.ClientSession,
     etcd_process: ChildProcess,
     get_report: Callable[[], ReplicaReport],
@@ -75,6 +75,7 @@ async def demote_slow_leader(
     slow_poll_count = 0
     while True:
         await asyncio.sleep(_POLL_SECONDS)
+        config = file_config.apply_membership(get_report().membership)
         slow_poll_count = slow_poll_count + 1 if is_slow_leader(get_report(), config) else 0
         if slow_poll_count < _MIN_SLOW_POLL_COUNT:
             continue

@@ -24,7 +24,7 @@ from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, SyncTotals
 _POLL_SECONDS = 2.0
 _TIMEOUT_SECONDS = 5.0
 _MAX_LEADER_SYNC_SECONDS = 0.1
-"""Gateways refused no request at 0.09 s (journal/silent-failover.md)."""
+"""Gateways refused no request at 0.09 s (journal/decisions/silent-failover.md)."""
 _MIN_SPEEDUP = 2.0
 _MIN_WINDOW_SECONDS = 3.0
 _TRANSFER_HISTORY_SECONDS = 600.0
@@ -86,8 +86,6 @@ class LeaderDiskMonitor:
         self._session = session
         self._get_report = get_report
         self._etcd = EtcdClient(session, config.format_local_url(config.address.etcd_client_port))
-        self._members = {peer.name: create_etcd_client(peer, session) for peer in config.peers}
-        self._members[config.name] = self._etcd
         self._transfer_times: list[float] = []
 
     async def run(self) -> NoReturn:
@@ -106,15 +104,18 @@ class LeaderDiskMonitor:
 
     async def _transfer_to_faster_disk(self, own_seconds: float) -> None:
         """Each recent transfer doubles the measurement's window, so that noise cannot cause frequent ones."""
-        now = time.monotonic()
+        now, config = time.monotonic(), self._config.apply_membership(self._get_report().membership)
+        members = {peer.name: create_etcd_client(peer, self._session) for peer in config.peers}
+        members[config.name] = self._etcd
         self._transfer_times = [t for t in self._transfer_times if now - t < _TRANSFER_HISTORY_SECONDS]
-        start_totals = await _fetch_totals(self._members)
+        start_totals = await _fetch_totals(members)
         await asyncio.sleep(max(_MIN_WINDOW_SECONDS, 2 * own_seconds) * 2 ** len(self._transfer_times))
-        sync_seconds = compute_mean_seconds(start_totals, await _fetch_totals(self._members))
-        peers = await fetch_replica_reports(self._session, self._config.peers)
-        if (successor_name := choose_successor(sync_seconds, peers, self._config)) is None:
+        sync_seconds = compute_mean_seconds(start_totals, await _fetch_totals(members))
+        peers = await fetch_replica_reports(self._session, config.peers)
+        peers = [peer for peer in peers if not config.has_left(peer.name)]
+        if (successor_name := choose_successor(sync_seconds, peers, config)) is None:
             return
-        status = await self._members[successor_name].get_status()
+        status = await members[successor_name].get_status()
         logger.warning(
             "transferring etcd's leadership to %s: sync_seconds=%.3f here, and %.3f there",
             successor_name,

@@ -5,6 +5,8 @@ etcd 3.5 keeps such a connection until the kernel's next retransmission, up to t
 
 import contextlib
 import ctypes
+import errno
+import functools
 import logging
 import os
 import socket
@@ -41,15 +43,29 @@ def create_expiring_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
     return connection
 
 
+@functools.cache
+def _warn_once_if_refused(error_number: int) -> None:
+    """Other errors mean that the descriptor or the process has just ended."""
+    if error_number in (errno.EPERM, errno.EACCES, errno.ENOSYS):
+        logger.warning(
+            "cannot access etcd's sockets through pidfd_open and pidfd_getfd: %s; "
+            "recovery from a partition can take two minutes longer",
+            os.strerror(error_number),
+        )
+
+
 def _iterate_connections(pid: int) -> Iterator[socket.socket]:
     """Yield a duplicate of each TCP socket. If the system forbids that, only recovery is slower."""
     call_kernel = ctypes.CDLL(None, use_errno=True).syscall
     with contextlib.suppress(OSError), contextlib.ExitStack() as resources:
         process_descriptor = call_kernel(_PIDFD_OPEN, pid, 0)
+        if process_descriptor < 0:
+            _warn_once_if_refused(ctypes.get_errno())
+            return
         resources.callback(os.close, process_descriptor)
         for name in os.listdir(f"/proc/{pid}/fd"):
             if (descriptor := call_kernel(_PIDFD_GETFD, process_descriptor, int(name), 0)) < 0:
-                logger.debug("cannot access fd=%s: %s", name, os.strerror(ctypes.get_errno()))
+                _warn_once_if_refused(ctypes.get_errno())
             elif not stat.S_ISSOCK(os.fstat(descriptor).st_mode):
                 os.close(descriptor)
             else:

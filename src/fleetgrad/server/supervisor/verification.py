@@ -94,33 +94,24 @@ class DatabaseVerifier:
     """Holds the state of the running etcd process, and opens the gate only while that is `VERIFIED`."""
 
     def __init__(self, config: ReplicaConfig, session: aiohttp.ClientSession, etcd: EtcdClient) -> None:
-        self._config = config
+        self.config = config
+        self._session = session
         self._etcd = etcd
-        self._peers = {peer.name: create_etcd_client(peer, session) for peer in config.peers}
         self._gate = EtcdGate(config.etcd_gate_path)
         self._comparison_time = -float("inf")
-        self._has_enough_voters = True
         self.state = DatabaseState.UNVERIFIED
 
     def set_state(self, state: DatabaseState) -> None:
-        if state is not DatabaseState.VERIFIED or not self._has_enough_voters:
+        if state is not DatabaseState.VERIFIED:
             self._gate.close()
         elif not self._gate.read_token():
             self._gate.open()
         self.state = state
 
-    async def check_voter_count(self) -> str:
-        """Close the gate while a minority of the replicas could commit. Return why, or an empty string.
-
-        Only a removal that bypasses `member_removal`, as those of an earlier release do, can cause that.
-        The state is unchanged, since the missing replicas can rejoin only through a verified voter.
-        """
-        voter_count = sum(not member.is_learner for member in await self._etcd.list_members())
-        has_enough_voters = voter_count // 2 + 1 >= self._config.majority_count
-        if has_enough_voters != self._has_enough_voters:
-            self._has_enough_voters = has_enough_voters
-            self.set_state(self.state)
-        return "" if has_enough_voters else f"etcd has only voter_count={voter_count}; a replica must rejoin"
+    def _connect_to_peer(self, name: str) -> EtcdClient:
+        return create_etcd_client(
+            next(peer for peer in self.config.peers if peer.name == name), self._session
+        )
 
     async def verify_database(self, own: ReplicaReport, peers: Sequence[ReplicaReport]) -> str:
         """Verify a voter that has a quorum. Return why it is not verified, or an empty string."""
@@ -131,7 +122,7 @@ class DatabaseVerifier:
         if is_verified and time.monotonic() - self._comparison_time < _INTERVAL_SECONDS:
             return ""
         self._comparison_time = time.monotonic()
-        timeout_seconds = _TIMEOUT_SECONDS + estimate_write_seconds(own, self._config)
+        timeout_seconds = _TIMEOUT_SECONDS + estimate_write_seconds(own, self.config)
         try:
             state = await self._compare_with_peers(peers, timeout_seconds)
             if (
@@ -150,7 +141,7 @@ class DatabaseVerifier:
         self, peers: Sequence[ReplicaReport], timeout_seconds: float
     ) -> DatabaseState:
         # A truncated file can pass every read, and then fail each snapshot that this member sends.
-        path = self._config.etcd_path / "member" / "snap" / "db"
+        path = self.config.etcd_path / "member" / "snap" / "db"
         earlier_bytes, status, later_bytes = (
             path.stat().st_size,
             await self._etcd.get_status(),
@@ -160,7 +151,7 @@ class DatabaseVerifier:
             return DatabaseState.DAMAGED
         await CommitLog(self._etcd).read_head()  # verifies the head's checksum
         voters = [p for p in peers if p.has_quorum and p.database_state is not DatabaseState.DAMAGED]
-        clients = [self._peers[voter.name] for voter in voters]
+        clients = [self._connect_to_peer(voter.name) for voter in voters]
         revisions = await asyncio.gather(*(_read_revision(client, timeout_seconds) for client in clients))
         own_revision = await self._etcd.confirm_revision(timeout_seconds)
         listing = await _read_listing(self._etcd, own_revision, timeout_seconds)
@@ -175,11 +166,11 @@ class DatabaseVerifier:
             for voter, agrees in zip(voters, results, strict=True)
             if agrees is not None
         ]
-        return classify_database(self.state, comparisons, self._config.majority_count)
+        return classify_database(self.state, comparisons, self.config.majority_count)
 
     async def _transfer_leadership(self, own: ReplicaReport, peers: Sequence[ReplicaReport]) -> None:
         """A leader sends its database to any member that lags, so a damaged one must not lead."""
         verified_names = [peer.name for peer in peers if peer.is_verified_voter]
         if own.etcd_role is EtcdRole.LEADER and verified_names:
-            status = await self._peers[verified_names[0]].get_status()
+            status = await self._connect_to_peer(verified_names[0]).get_status()
             await self._etcd.transfer_leadership(status.header.member_id)

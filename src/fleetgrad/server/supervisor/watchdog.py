@@ -96,7 +96,7 @@ class ConnectionWatchdog:
     """
 
     def __init__(self, majority_count: int, timeout_seconds: float) -> None:
-        self._majority_count, self._timeout_seconds = majority_count, timeout_seconds
+        self.majority_count, self._timeout_seconds = majority_count, timeout_seconds
         self.reset_connections()
 
     def reset_connections(self) -> None:
@@ -129,7 +129,7 @@ class ConnectionWatchdog:
                     self._partition_end_time, self._stall_start_time = now, None
                 self._contact_times[peer.name, process.pid] = now
         self._responding_names = {peer.name for peer in peers}
-        if not (is_blocked and self.is_partition_recent and len(peers) + 1 >= self._majority_count):
+        if not (is_blocked and self.is_partition_recent and len(peers) + 1 >= self.majority_count):
             self._stall_start_time = None
             return False
         self._stall_start_time = self._stall_start_time or now

@@ -7,7 +7,7 @@ from typing import cast
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, compute_row_norms
-from fleetgrad.learning.defence.aggregate import WeightingBasis, aggregate_rows, compute_unit_scales
+from fleetgrad.learning.defence.aggregate import aggregate_rows, compute_unit_scales
 from fleetgrad.learning.defence.drift import compute_drift_limits
 from fleetgrad.learning.learner import NaturalGradientLearner
 from fleetgrad.learning.modes import choose_mode
@@ -63,7 +63,7 @@ def estimate_drift_model(reference: Reference, metric: Metric, honest_rows: Floa
 def predict_fleet_step(context: AttackContext, reference: Reference, gradients: FloatArray) -> FloatArray:
     """Return the coefficients of the fleet direction if the colluders sent `gradients`."""
     rows = reference.metric.whiten_gradients(np.vstack([gradients, context.honest.gradients]))
-    basis = WeightingBasis(reference.displacements, reference.simulator_rows, context.honest.adversary_bound)
+    basis = reference.create_weighting_basis(context.honest.adversary_bound)
     aggregate = aggregate_rows(rows, compute_unit_scales(rows), basis, context.rng)
     return reference.metric.unwhiten_step(aggregate.direction)
 

@@ -12,7 +12,7 @@ import numpy as np
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.envs.task import Task
-from fleetgrad.estimation.episode_source import Population
+from fleetgrad.estimation.episode_source import EpisodeSource, Population
 from fleetgrad.estimation.estimator import estimate_block_gradients
 from fleetgrad.learning.interface import GradientBatch, Learner, StepContext
 from fleetgrad.policy.basis import BlockBasis
@@ -48,7 +48,7 @@ class AttackContext:
     def estimate_gradients(
         self,
         member_indexes: IntArray,
-        task: Task | None = None,
+        task: EpisodeSource | None = None,
         episode_count: int | None = None,
         population: Population = "fleet",
     ) -> FloatArray:

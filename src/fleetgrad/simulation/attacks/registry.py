@@ -10,7 +10,9 @@ from fleetgrad.config.scenario import FleetConfig
 from fleetgrad.errors import InputError
 from fleetgrad.simulation.attacks import formulas, history, objectives, timing
 from fleetgrad.simulation.attacks.adaptive import Adaptive
+from fleetgrad.simulation.attacks.calibration import DecoderPush, DecoderScatter, FalseParameters
 from fleetgrad.simulation.attacks.chosen_slots import ChosenSlots
+from fleetgrad.simulation.attacks.dissent import AxisShift, ForgedDissent, Imitation
 from fleetgrad.simulation.attacks.faults import StaleFirmware, StuckActuator, StuckSensor
 from fleetgrad.simulation.attacks.interface import Attack
 from fleetgrad.simulation.attacks.misdirection import Misdirection
@@ -40,6 +42,7 @@ _create_event_load = partial(OptimalSteering, **_EVENT_LOAD)
 _GRADED: dict[str, Any] = {"amplitudes": _GRADED_AMPLITUDES, "evades_push_weights": True, "gain_exponent": 1}
 _create_graded = partial(OptimalSteering, **_GRADED)
 _create_chosen_slots = partial(ChosenSlots, **_GRADED, population="evaluation")
+_create_dissent = partial(ForgedDissent, **_GRADED, population="evaluation")
 _create_reversal = partial(Steering, goal="reverse", magnitude=3.0)
 
 
@@ -197,6 +200,22 @@ ATTACKS: dict[str, Callable[..., Attack | Sequence[Attack]]] = {
     "residual_push": ResidualPush,
     "residual_push_minority": partial(ResidualPush, goal="descend_minority"),
     "member_selection": MemberSelection,
+    "calibration_high": FalseParameters,
+    "calibration_low": partial(FalseParameters, shift=-4.0),
+    "calibration_reversal": partial(FalseParameters, shift=0.0, reversal=1.0),
+    "calibration_narrow": partial(FalseParameters, shift=0.0, spread=0.0),
+    "calibration_wide": partial(FalseParameters, shift=0.0, spread=2.5),
+    "calibration_push_high": DecoderPush,
+    "calibration_push_low": partial(DecoderPush, magnitude=-2.0),
+    "calibration_scatter": DecoderScatter,
+    "veto": partial(AxisShift, dissent_shift=-10 / 3),
+    "false_conflict": partial(AxisShift, displacement_shift=-2 / 3, mean_shift=-1 / 3),
+    "imitation": Imitation,
+    "discrediting": partial(_create_dissent, group="rarest", gain_exponent=0),
+    "exaggeration": partial(
+        _create_dissent, group="rarest", gain_exponent=0, probe_shift=0.3, opposition_shift=0.3
+    ),
+    "hidden_dissent": partial(_create_dissent, probe_shift=-0.3, opposition_shift=-0.3),
     "adaptive": Adaptive,
     "adaptive_decoys": partial(Adaptive, decoy_count=48),
     "adaptive_small": partial(Adaptive, max_magnitude=2.0, **_PRECISE_LATE_OPTIONS),

@@ -1,10 +1,11 @@
 """Checks client histories, and optionally the replicas' final logs, against the promises."""
 
+import math
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.messages import LEASE_SECONDS, RefusalReason
+from fleetgrad.protocol.messages import RefusalReason
 from fleetgrad.simulation.history.clients import ClientView
 from fleetgrad.simulation.history.files import (
     ClientHistory,
@@ -15,6 +16,7 @@ from fleetgrad.simulation.history.files import (
 )
 from fleetgrad.simulation.history.findings import CheckReport, Findings
 from fleetgrad.simulation.history.logs import LogView
+from fleetgrad.simulation.history.permissions import check_request_gaps
 
 DEFAULT_MAX_CLOCK_SKEW_SECONDS = 0.1
 _REASON_NAMES = {int(reason): reason.name.lower() for reason in RefusalReason}
@@ -34,9 +36,12 @@ def check_events(
     histories: Iterable[ClientHistory],
     logs: Sequence[ReplicaLog] = (),
     max_clock_skew_seconds: float = DEFAULT_MAX_CLOCK_SKEW_SECONDS,
-    lease_seconds: float = LEASE_SECONDS,
+    lease_seconds: float = math.inf,
 ) -> CheckReport:
-    """`logs` must be read after the last event. Clocks of different hosts may differ by the given skew."""
+    """`logs` must be read after the last event. Clocks of different hosts may differ by the given skew.
+
+    `lease_seconds` is the limit that the agents put on a lease.
+    """
     findings = Findings()
     clients = ClientView(findings)
     for history in histories:
@@ -45,10 +50,12 @@ def check_events(
         raise InputError(
             f"the history has {clients.request_count} requests and no reply, so there is nothing to check"
         )
+    log = LogView(logs, clients.permissions, findings)
+    log.remove_expiry_answers(clients, max_clock_skew_seconds if clients.has_several_clocks else 0.0)
     acknowledged_count = clients.check_promises(max_clock_skew_seconds)
     for agent, permissions in clients.permissions.items():
         permissions.check_leases(agent, lease_seconds, findings)
-    log = LogView(logs, findings)
+    check_request_gaps(clients.permissions, findings)
     if logs:
         log.compare_with_clients(clients, max_clock_skew_seconds)
     results = findings.list_results()

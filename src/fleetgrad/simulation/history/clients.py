@@ -10,12 +10,15 @@ from msgspec import Struct, structs
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import LATEST_VERSION, OutcomeCode
 from fleetgrad.simulation.history.events import (
+    AgentResumed,
     ClientEvent,
     PermissionChanged,
     PolicyInstalled,
     RefusalReceived,
     ReplyReceived,
     RequestSent,
+    StablePolicyInstalled,
+    TrafficRecorded,
 )
 from fleetgrad.simulation.history.files import ClientHistory
 from fleetgrad.simulation.history.findings import Findings, Promise
@@ -38,15 +41,18 @@ def _get_seen_version(event: ClientEvent) -> int:
     return event.part.version if isinstance(event, ReplyReceived) and event.part else 0
 
 
-class PayloadView(Struct, gc=False):
+class PayloadView(Struct):
     """What the clients know about one (agent, sequence, digest)."""
 
     base_version: int | None = None
     """None if the payload was only queried."""
-    outcomes: tuple[TerminalOutcome, ...] = ()
+    outcomes: dict[TerminalOutcome, float] = {}
+    """With the time of the first reply that had each."""
     first_terminal_time: float = math.inf
     last_undecided_time: float = -math.inf
-    """When the last request was sent whose reply had no terminal outcome for it."""
+    """When the last request was sent whose reply had neither a terminal outcome nor `UNKNOWN` for it."""
+    unknown_exchanges: list[tuple[float, float]] = []
+    """The times of the request and of the reply, for each `UNKNOWN`."""
 
 
 class _HostTimeline:
@@ -73,6 +79,7 @@ class ClientView:
         self.policy_digests: dict[int, str] = {}
         self.agents: set[str] = set()
         self.permissions: defaultdict[str, PermissionHistory] = defaultdict(PermissionHistory)
+        self.traffic: defaultdict[str, list[TrafficRecorded]] = defaultdict(list)
         self.event_count = 0
         self.request_count = 0
         self.answered_request_count = 0
@@ -99,6 +106,15 @@ class ClientView:
                     seen_versions[event.agent] = 0
                 self.permissions[event.agent].add_change(structs.replace(event, is_start=is_start))
                 continue
+            if isinstance(event, TrafficRecorded):
+                self.traffic[event.agent].append(event)
+                continue
+            if isinstance(event, StablePolicyInstalled):
+                self._add_policy(event.agent, event.version, event.policy_digest)
+                continue
+            if isinstance(event, AgentResumed):
+                self.permissions[event.agent].add_change(event)
+                continue
             seen_versions[event.agent] = max(seen_versions.get(event.agent, 0), _get_seen_version(event))
             if isinstance(event, PolicyInstalled):
                 self._add_policy(event.agent, event.version, event.policy_digest)
@@ -123,7 +139,7 @@ class ClientView:
                 self.answered_request_count += 1
             if isinstance(event, RefusalReceived):
                 self.refusal_counts[event.reason] += 1
-            else:
+            elif isinstance(event, ReplyReceived):
                 self._add_reply(request, event, timeline)
 
     def _add_request(self, request: RequestSent) -> None:
@@ -180,13 +196,19 @@ class ClientView:
             payload = self.payloads[request.agent, sequence, digest]
             if code in _TERMINAL_CODES:
                 payload.first_terminal_time = min(payload.first_terminal_time, reply.time)
-                if (code, value) not in payload.outcomes:
-                    payload.outcomes += ((code, value),)
+                payload.outcomes[code, value] = min(payload.outcomes.get((code, value), math.inf), reply.time)
                 if code == OutcomeCode.APPLIED:
                     timeline.observation_times.append(reply.time)
                     timeline.observed_versions.append(value)
+            elif code == OutcomeCode.UNKNOWN:
+                payload.unknown_exchanges.append((request.time, reply.time))
             else:
                 payload.last_undecided_time = max(payload.last_undecided_time, request.time)
+
+    def find_last_time_below(self, version: float) -> float:
+        """Return when the last request for the head was sent that got less than `version`."""
+        reads = (read for timeline in self._timelines.values() for read in timeline.head_reads)
+        return max((time for time, head_version, _ in reads if head_version < version), default=-math.inf)
 
     def check_promises(self, max_clock_skew_seconds: float) -> int:
         """Run the checks that need every history. Return the count of acknowledged submissions."""
@@ -231,10 +253,12 @@ class ClientView:
 
     def _check_outcomes_are_final(self, clock_skew_seconds: float) -> None:
         for (agent, sequence, _), payload in self.payloads.items():
+            undecided_time = max([payload.last_undecided_time, *(t for t, _ in payload.unknown_exchanges)])
+            outcomes = ", ".join(map(format_outcome, payload.outcomes))
             if len(payload.outcomes) > 1:
-                problem = f"got different outcomes: {', '.join(map(format_outcome, payload.outcomes))}"
-            elif payload.last_undecided_time > payload.first_terminal_time + clock_skew_seconds:
-                problem = f"was undecided again after it was {format_outcome(payload.outcomes[0])}"
+                problem = f"got different outcomes: {outcomes}"
+            elif undecided_time > payload.first_terminal_time + clock_skew_seconds:
+                problem = f"was undecided again after it was {outcomes or 'refused as expired'}"
             else:
                 continue
             self._findings.add_violation(

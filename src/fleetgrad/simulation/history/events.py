@@ -7,6 +7,7 @@ arrived, so the recorded interval contains the real one.
 from msgspec import Struct
 
 FORMAT_VERSION = 1
+NO_PROMOTION = -1
 
 
 class ClientHeader(Struct, tag="fleetgrad-client-history", tag_field="format"):
@@ -50,14 +51,33 @@ class ReplyReceived(Event, tag="reply"):
     part: RecordedPart | None
     may_act: bool | None = None
     """None in histories of releases before 0.6.0."""
+    is_rolled_back: bool | None = None
+    lease_seconds: int | None = None
+    """None if the reply grants no lease. Both are None in histories of releases before 0.8.0."""
+    stable_version: int | None = None
+    """That of the reply, or `NO_PROMOTION`. None if the reply does not say."""
+
+
+class PollReplyReceived(Event, tag="poll"):
+    counter: int
+    may_act: bool
+    is_rolled_back: bool
+    lease_seconds: int
+    stable_version: int | None = None
 
 
 class RefusalReceived(Event, tag="refusal"):
     counter: int
     reason: int
+    is_stop: bool = False
 
 
 class PolicyInstalled(Event, tag="policy"):
+    version: int
+    policy_digest: str
+
+
+class StablePolicyInstalled(Event, tag="stable_policy"):
     version: int
     policy_digest: str
 
@@ -68,4 +88,24 @@ class PermissionChanged(Event, tag="permission"):
     """The agent was not running before. Its first event in a file is a start too."""
 
 
-ClientEvent = RequestSent | ReplyReceived | RefusalReceived | PolicyInstalled | PermissionChanged
+class AgentResumed(Event, tag="resumption"):
+    """The agent is online, and polls. It may have been offline, or not running, since its last request."""
+
+
+class TrafficRecorded(Event, tag="traffic"):
+    byte_count: int
+    """Since the previous such event, in both directions and with the transport's headers."""
+    byte_budget: int
+
+
+ClientEvent = (
+    RequestSent
+    | ReplyReceived
+    | PollReplyReceived
+    | RefusalReceived
+    | PolicyInstalled
+    | StablePolicyInstalled
+    | PermissionChanged
+    | AgentResumed
+    | TrafficRecorded
+)

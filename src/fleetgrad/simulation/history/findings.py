@@ -35,9 +35,20 @@ class Promise(StrEnum):
     PAUSE_RULE = "pause_rule"
     """No version is committed from too few gradients, or during an operator's pause."""
     PERMISSION_COMMITTED = "permission_committed"
-    """A reply permits a device to act if, and only if, the current rollout does and it is not revoked."""
+    """A reply permits a device to act if, and only if, the current rollout does and it is not revoked, and
+    reports a rollback that the device has not seen."""
     PERMISSION_LEASED = "permission_leased"
     """A device acts only within the lease of a request that it sent after it last received a stop."""
+    LEASE_DURATION = "lease_duration"
+    """No reply states a longer lease than the log's setting."""
+    STABLE_POLICY = "stable_policy"
+    """A reply names the current stable version if, and only if, the device is not in the canary group."""
+    STOP_TIMELY = "stop_timely"
+    """For 99% of the time in which online devices act, their next request is at most 300 s away."""
+    TRAFFIC_BOUNDED = "traffic_bounded"
+    """No agent exceeds its `byte_budget` in any hour, also across its restarts."""
+    RAMP_GRADUAL = "ramp_gradual"
+    """A ramp advances one step at a time, and no faster than its `ramp_seconds` allow."""
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,9 @@
 """The checks of the committed log. They decode entries, and share no other logic with the coordinator."""
 
+import math
 from bisect import bisect_right
-from collections.abc import Iterator, Sequence
+from collections.abc import Container, Iterator, Sequence
+from functools import cache
 from itertools import zip_longest
 from typing import NamedTuple
 
@@ -24,9 +26,12 @@ from fleetgrad.coordinator.entries import (
 from fleetgrad.coordinator.manifest import ManifestRecord, decode_manifest
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.simulation.history.clients import ClientView, TerminalOutcome, format_outcome
+from fleetgrad.simulation.history.expiry import ExpiryModel
 from fleetgrad.simulation.history.files import ReplicaLog
 from fleetgrad.simulation.history.findings import Findings, Promise
 from fleetgrad.simulation.history.permissions import PermissionLog, compare_permissions
+from fleetgrad.simulation.history.ramps import RampCheck
+from fleetgrad.simulation.history.traffic import check_traffic
 
 
 class _Decision(NamedTuple):
@@ -38,7 +43,9 @@ class _Decision(NamedTuple):
 class LogView:
     """The longest of the replicas' logs, checked while it is read."""
 
-    def __init__(self, logs: Sequence[ReplicaLog], findings: Findings) -> None:
+    def __init__(
+        self, logs: Sequence[ReplicaLog], recorded_agents: Container[str], findings: Findings
+    ) -> None:
         self.entry_counts = [0] * len(logs)
         self._findings = findings
         self._config = CoordinatorConfig()
@@ -47,14 +54,18 @@ class LogView:
         self._is_paused_by_operator = False
         self._policy_digests: dict[int, str] = {}
         self._agent_names: dict[int, str] = {}
+        self._enrolled_names: set[str] = set()
         self._revoked_agents: set[str] = set()
         self._decisions: dict[tuple[str, int], _Decision] = {}
+        self._expiry = ExpiryModel()
+        self._highest_stale_version = -1
         self._window_first_rounds = [0]
         self._first_open_round = 0
         self._last_used_windows: dict[str, int] = {}
-        self._permissions = PermissionLog()
+        self._permissions, ramps = PermissionLog(recorded_agents), RampCheck(findings)
         for entry in self._merge_logs(logs):
             self._permissions.add_entry(entry, self._agent_names)
+            ramps.add_entry(entry)
             self._add_entry(entry)
 
     def _merge_logs(self, logs: Sequence[ReplicaLog]) -> Iterator[Entry]:
@@ -85,8 +96,10 @@ class LogView:
             case Reconfiguration(config=config):
                 self._config = config
             case Enrolment(devices=devices):
-                names = dict.fromkeys([*self._agent_names.values(), *(device.name for device in devices)])
-                self._agent_names = dict(enumerate(names, start=1))
+                for device in devices:
+                    if device.name not in self._enrolled_names:
+                        self._enrolled_names.add(device.name)
+                        self._agent_names[len(self._agent_names) + 1] = device.name
             case Revocation(agent_indexes=indexes):
                 self._revoked_agents.update(self._agent_names[i] for i in indexes if i in self._agent_names)
             case OperatorPause(reason=reason):
@@ -97,6 +110,13 @@ class LogView:
                 self._add_round(body)
         if entry.step is not None:
             self._add_version(entry.step)
+        if isinstance(entry.body, Round):
+            self._expiry.end_round(self._version)
+        self._highest_stale_version = max(self._highest_stale_version, self._min_base_version - 1)
+
+    @property
+    def _min_base_version(self) -> int:
+        return max(self._version - self._config.max_version_lag, self._rollback_version)
 
     def _add_version(self, step: Step) -> None:
         if step.version <= self._version:
@@ -146,6 +166,7 @@ class LogView:
         decision = _Decision(record.digest.hex(), record.base_version, (record.code, version))
         findings.checked_counts[Promise.AT_MOST_ONCE] += 1
         first = self._decisions.setdefault((agent, record.sequence), decision)
+        self._expiry.add_decision(agent, record.sequence)
         if first is not decision:
             is_applied_twice = first.outcome[0] == record.code == OutcomeCode.APPLIED
             findings.add_violation(
@@ -159,7 +180,7 @@ class LogView:
 
     def _check_lag(self, agent: str, record: ManifestRecord) -> None:
         self._findings.checked_counts[Promise.VERSION_LAG] += 1
-        min_base_version = max(self._version - self._config.max_version_lag, self._rollback_version)
+        min_base_version = self._min_base_version
         if not min_base_version <= record.base_version <= self._version:
             self._findings.add_violation(
                 Promise.VERSION_LAG,
@@ -179,12 +200,35 @@ class LogView:
                 Promise.ONE_ROW_PER_WINDOW, f"agent={agent} counts again in round={round_index}"
             )
 
+    def remove_expiry_answers(self, clients: ClientView, clock_skew_seconds: float) -> None:
+        """Remove from `clients` the answers that an expired number may get instead of a committed outcome."""
+        find_last_time_below = cache(clients.find_last_time_below)
+        for (agent, sequence, digest), payload in clients.payloads.items():
+            expected = self._find_expected_outcome(agent, sequence, digest)
+            if not payload.outcomes or (not payload.unknown_exchanges and [*payload.outcomes] == [expected]):
+                continue
+            if (version := self._expiry.find_expiry_version(agent, sequence)) == math.inf:
+                continue
+            expiry_time = find_last_time_below(version) - clock_skew_seconds
+            payload.unknown_exchanges = [pair for pair in payload.unknown_exchanges if pair[1] < expiry_time]
+            decision = self._decisions.get((agent, sequence))
+            codes = [OutcomeCode.REVOKED] if agent in self._revoked_agents else []
+            if payload.base_version is not None:
+                if payload.base_version <= self._highest_stale_version:
+                    codes.append(OutcomeCode.STALE)
+                if decision is None or decision.digest != digest:
+                    codes.append(OutcomeCode.CONFLICT)
+            for outcome in ((code, 0) for code in codes):
+                if outcome != expected and payload.outcomes.get(outcome, -math.inf) > expiry_time:
+                    del payload.outcomes[outcome]
+
     def compare_with_clients(self, clients: ClientView, max_clock_skew_seconds: float) -> None:
         self._compare_versions(clients)
         self._compare_outcomes(clients)
         self._compare_payloads(clients)
         skew_seconds = max_clock_skew_seconds if clients.has_several_clocks else 0.0
         compare_permissions(clients.permissions, self._permissions, skew_seconds, self._findings)
+        check_traffic(clients.traffic, self._config.time_scale, self._findings)
 
     def _compare_versions(self, clients: ClientView) -> None:
         self._findings.checked_counts[Promise.VERSION_DURABLE] += len(clients.policy_digests)

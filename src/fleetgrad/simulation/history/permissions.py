@@ -3,45 +3,95 @@
 import math
 from bisect import bisect_left, bisect_right
 from collections import defaultdict
-from collections.abc import Mapping
+from collections.abc import Container, Mapping
 from operator import attrgetter, itemgetter
 
-from msgspec import Struct
+from msgspec import Struct, structs
 
-from fleetgrad.coordinator.entries import Enrolment, Entry, Genesis, Revocation, Rollout
+from fleetgrad.coordinator.entries import (
+    Enrolment,
+    Entry,
+    Genesis,
+    Promotion,
+    Reconfiguration,
+    Revocation,
+    Rollback,
+    Rollout,
+    StablePolicy,
+)
+from fleetgrad.coordinator.promotion import get_stable_version
 from fleetgrad.coordinator.rollout import may_device_act
 from fleetgrad.protocol.envelope import compute_agent_id
-from fleetgrad.protocol.messages import LATEST_VERSION, RefusalReason
-from fleetgrad.simulation.history.events import PermissionChanged, RefusalReceived, ReplyReceived, RequestSent
+from fleetgrad.protocol.messages import LATEST_VERSION, LEASE_SECONDS, RefusalReason
+from fleetgrad.simulation.history.events import (
+    NO_PROMOTION,
+    AgentResumed,
+    PermissionChanged,
+    PollReplyReceived,
+    RefusalReceived,
+    ReplyReceived,
+    RequestSent,
+)
 from fleetgrad.simulation.history.findings import Findings, Promise
 
 _EXPIRY_TOLERANCE_SECONDS = 10.0
 """An agent records the requests of a poll, and saves its state, before it records an expiry or a stop."""
+_STOP_SECONDS, _MAX_LATE_SHARE = 300.0, 0.01
 
 
 class PermissionLog:
-    """Who may act at each index of the log."""
+    """Who may act at each index of the log. It keeps the labels of `recorded_agents` only."""
 
-    def __init__(self) -> None:
+    def __init__(self, recorded_agents: Container[str]) -> None:
+        self._recorded_agents = recorded_agents
         self.version_ranges: dict[int | None, tuple[int, int]] = {}
         """The first and the last index at which each version was the head."""
         self._version = 0
         self._rollouts: list[tuple[int, Rollout | None]] = [(0, None)]
         self._labels: defaultdict[str, list[tuple[int, dict[str, str]]]] = defaultdict(lambda: [(0, {})])
         self._revocation_indexes: dict[str, int] = {}
+        self._stable_policies: list[tuple[int, StablePolicy | None]] = [(0, None)]
+        self._rollbacks: list[tuple[int, int]] = []
+        """(version, index)."""
+        self._leases: list[tuple[int, int]] = []
+        """(index, lease_seconds)."""
 
     def add_entry(self, entry: Entry, agent_names: Mapping[int, str]) -> None:
         self._version = version = entry.step.version if entry.step else self._version
         self.version_ranges[version] = (self.version_ranges.get(version, [entry.index])[0], entry.index)
+        if isinstance(entry.body, Genesis | Reconfiguration):
+            self._leases.append((entry.index, entry.body.config.lease_seconds))
         match entry.body:
+            case Rollback(source_version=source_version):
+                self._rollbacks.append((version, entry.index))
+                if (policy := self._stable_policies[-1][1]) and source_version < policy.source_version:
+                    policy = structs.replace(policy, version=version, source_version=source_version)
+                    self._stable_policies.append((entry.index, policy))
+            case Promotion(policy=policy):
+                self._stable_policies.append((entry.index, policy))
             case Genesis(rollout=rollout) | (Rollout() as rollout):
                 self._rollouts.append((entry.index, rollout))
             case Enrolment(devices=devices):
                 for device in devices:
-                    self._labels[device.name].append((entry.index, device.labels))
+                    if device.name in self._recorded_agents:
+                        self._labels[device.name].append((entry.index, device.labels))
             case Revocation(agent_indexes=agent_indexes):
                 for agent in filter(None, map(agent_names.get, agent_indexes)):
                     self._revocation_indexes.setdefault(agent, entry.index)
+
+    def find_rollback_index(self, seen_version: int) -> float:
+        """Return the index of the first rollback after `seen_version`, or infinity."""
+        return next((index for version, index in self._rollbacks if version > seen_version), math.inf)
+
+    def list_stable_versions(self, agent: str, min_index: float) -> set[int]:
+        """Return the values that a reply from `min_index` on may have as its `stable_version`."""
+        first = bisect_right(self._stable_policies, min_index, key=itemgetter(0)) - 1
+        versions = (get_stable_version(p, compute_agent_id(agent)) for _, p in self._stable_policies[first:])
+        return {NO_PROMOTION if version is None else version for version in versions}
+
+    def find_max_lease_seconds(self, min_index: float) -> int:
+        first = max(bisect_right(self._leases, min_index, key=itemgetter(0)) - 1, 0)
+        return max((seconds for _, seconds in self._leases[first:]), default=LEASE_SECONDS)
 
     def find_index(self, agent: str, may_act: bool, min_index: float) -> float | None:
         """Return the first index from `min_index` at which the agent's permission equals `may_act`."""
@@ -57,7 +107,7 @@ class PermissionLog:
         return None if may_act or index == math.inf else index
 
 
-class _Poll(Struct, gc=False):
+class _Request(Struct, gc=False):
     """A time at which the agent was running."""
 
     time: float
@@ -70,41 +120,76 @@ class _Answer(Struct, gc=False):
     min_version: int
     """The replica had at least this version."""
     head_version: int | None
+    seen_version: int = 0
+    is_rolled_back: bool | None = None
+    lease_seconds: int | None = None
+    stable_version: int | None = None
+    is_poll: bool = False
+    is_confirmed: bool = True
+    """False for the stop of a replica without a quorum, which may be outdated."""
+
+    @property
+    def is_stop(self) -> bool:
+        return not self.may_act or bool(self.is_poll and self.is_rolled_back)
 
 
 class PermissionHistory:
     """What one agent was told, and what it did."""
 
     def __init__(self) -> None:
-        self._events: list[_Poll | _Answer | PermissionChanged] = []
+        self._events: list[_Request | _Answer | PermissionChanged | AgentResumed] = []
 
-    def add_change(self, change: PermissionChanged) -> None:
+    def add_change(self, change: PermissionChanged | AgentResumed) -> None:
         self._events.append(change)
 
     def add_request(self, request: RequestSent) -> None:
-        self._events.append(_Poll(request.time))
+        self._events.append(_Request(request.time))
 
-    def add_reply(self, request: RequestSent, reply: ReplyReceived | RefusalReceived) -> None:
-        answer = _Answer(reply.time, request.time, False, request.highest_version_seen, None)
-        if isinstance(reply, ReplyReceived) and reply.may_act is not None:
-            answer.may_act = reply.may_act
-            if reply.part and request.target_version == LATEST_VERSION:
+    def add_reply(
+        self, request: RequestSent, reply: ReplyReceived | PollReplyReceived | RefusalReceived
+    ) -> None:
+        seen_version = request.highest_version_seen
+        answer = _Answer(reply.time, request.time, False, seen_version, None, seen_version)
+        if isinstance(reply, RefusalReceived):
+            answer.is_confirmed = reply.reason == RefusalReason.REVOKED
+            if answer.is_confirmed or reply.is_stop:
+                self._events.append(answer)
+        elif reply.may_act is not None:
+            answer.may_act, answer.is_rolled_back = reply.may_act, reply.is_rolled_back
+            answer.stable_version = reply.stable_version
+            answer.lease_seconds, answer.is_poll = reply.lease_seconds, isinstance(reply, PollReplyReceived)
+            if isinstance(reply, ReplyReceived) and reply.part and request.target_version == LATEST_VERSION:
                 answer.min_version = answer.head_version = reply.part.version
             self._events.append(answer)
-        elif isinstance(reply, RefusalReceived) and reply.reason == RefusalReason.REVOKED:
-            self._events.append(answer)
 
-    def check_leases(self, agent: str, lease_seconds: float, findings: Findings) -> None:
+    def list_request_gaps(self) -> list[tuple[float, float]]:
+        """Return the (start, end) of each time without a request in which the agent was online and acted."""
+        gaps, may_act, is_polling, start_time = [], False, False, -math.inf
+        for event in sorted(self._events, key=attrgetter("time")):
+            if isinstance(event, _Request):
+                gaps += [(start_time, event.time)] * (may_act and is_polling)
+                start_time = event.time
+            elif isinstance(event, AgentResumed):
+                is_polling, start_time = True, event.time
+            elif isinstance(event, PermissionChanged):
+                may_act, is_polling = event.may_act, is_polling and not event.is_start
+        return gaps
+
+    def check_leases(self, agent: str, max_lease_seconds: float, findings: Findings) -> None:
         """The agent may have got a lease just before its history starts."""
         events = sorted(self._events, key=attrgetter("time"))
+        lease_seconds, renewal_time = min(LEASE_SECONDS, max_lease_seconds), -math.inf
         may_act, stop_time, expiry_time = False, -math.inf, events[0].time + lease_seconds
         cancellation_time = -math.inf  # when the last lease that a stop cancelled had to end
         for event in events:
             if isinstance(event, _Answer):
-                if not event.may_act:
+                if event.is_stop:
                     cancellation_time = max(cancellation_time, min(expiry_time, event.time))
                     stop_time, expiry_time = event.time, -math.inf
                 elif event.sent_time >= stop_time:
+                    if event.lease_seconds is not None and event.sent_time > renewal_time:
+                        lease_seconds = min(event.lease_seconds, max_lease_seconds)
+                        renewal_time, expiry_time = event.sent_time, -math.inf
                     expiry_time = max(expiry_time, event.sent_time + lease_seconds)
                 continue
             had_permission = may_act  # a running agent has it until the event that ends it
@@ -124,7 +209,23 @@ class PermissionHistory:
                 )
 
     def list_answers(self) -> list[_Answer]:
-        return [event for event in self._events if isinstance(event, _Answer)]
+        return [event for event in self._events if isinstance(event, _Answer) and event.is_confirmed]
+
+
+def check_request_gaps(histories: Mapping[str, PermissionHistory], findings: Findings) -> None:
+    """The other promises make the reply to the next request a stop, and make the agent obey it."""
+    gaps = [
+        (end - start, agent, start) for agent, h in histories.items() for start, end in h.list_request_gaps()
+    ]
+    findings.checked_counts[Promise.STOP_TIMELY] += len(gaps)
+    late_gaps = sorted((gap for gap in gaps if gap[0] > _STOP_SECONDS), reverse=True)
+    if sum(gap[0] - _STOP_SECONDS for gap in late_gaps) > _MAX_LATE_SHARE * sum(gap[0] for gap in gaps):
+        for seconds, agent, start_time in late_gaps:
+            findings.add_violation(
+                Promise.STOP_TIMELY,
+                f"agent={agent} acted and was online, but sent no request "
+                f"for {seconds:.0f} s after time={start_time}",
+            )
 
 
 class _ReachedIndexes:
@@ -142,6 +243,29 @@ class _ReachedIndexes:
         return self._indexes[bisect_left(self._times, time) - 1]
 
 
+def _check_lease_duration(agent: str, answer: _Answer, max_seconds: int, findings: Findings) -> None:
+    """A fetch without sections gets the default lease."""
+    if answer.is_stop or answer.lease_seconds is None:
+        return
+    findings.checked_counts[Promise.LEASE_DURATION] += 1
+    if answer.lease_seconds > max_seconds and (answer.is_poll or answer.lease_seconds != LEASE_SECONDS):
+        findings.add_violation(
+            Promise.LEASE_DURATION,
+            f"agent={agent} got lease_seconds={answer.lease_seconds} at time={answer.time}; "
+            f"the log allows {max_seconds}",
+        )
+
+
+def _check_stable_version(agent: str, answer: _Answer, versions: set[int], findings: Findings) -> None:
+    findings.checked_counts[Promise.STABLE_POLICY] += 1
+    if answer.stable_version not in versions:
+        findings.add_violation(
+            Promise.STABLE_POLICY,
+            f"agent={agent} was told stable_version={answer.stable_version} at time={answer.time}; "
+            f"the log allows {sorted(versions)}",
+        )
+
+
 def compare_permissions(
     histories: Mapping[str, PermissionHistory], log: PermissionLog, skew_seconds: float, findings: Findings
 ) -> None:
@@ -155,12 +279,20 @@ def compare_permissions(
             fleet_indexes.find_index_before(answer.sent_time - skew_seconds),
             log.version_ranges.get(answer.min_version, (1, 0))[0],
         )
+        if answer.stable_version is not None:
+            _check_stable_version(agent, answer, log.list_stable_versions(agent, min_index), findings)
+        _check_lease_duration(agent, answer, log.find_max_lease_seconds(min_index), findings)
+        max_index = log.version_ranges.get(answer.head_version, (1, math.inf))[1]
+        if answer.is_rolled_back is False:
+            max_index = min(max_index, log.find_rollback_index(answer.seen_version) - 1)
+        elif answer.is_rolled_back and log.find_rollback_index(answer.seen_version) < math.inf:
+            min_index = max(min_index, log.find_rollback_index(answer.seen_version))
         index = log.find_index(agent, answer.may_act, min_index)
-        if index is None or index > log.version_ranges.get(answer.head_version, (1, math.inf))[1]:
+        if index is None or index > max_index:
             findings.add_violation(
                 Promise.PERMISSION_COMMITTED,
-                f"agent={agent} was told may_act={answer.may_act} at time={answer.time}, "
-                f"which contradicts the log from index={min_index:.0f}",
+                f"agent={agent} was told may_act={answer.may_act} and is_rolled_back={answer.is_rolled_back} "
+                f"at time={answer.time}, which contradicts the log from index={min_index:.0f}",
             )
         else:
             agent_indexes[agent].add_index(answer.time, index)

@@ -10,19 +10,30 @@ import msgspec
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.messages import Refusal, Reply, Request
+from fleetgrad.protocol.messages import PollReply, Refusal, Reply, Request, states_stable_version
 from fleetgrad.simulation.history.events import (
     FORMAT_VERSION,
+    NO_PROMOTION,
+    AgentResumed,
     ClientEvent,
     ClientHeader,
     PermissionChanged,
     PolicyInstalled,
+    PollReplyReceived,
     RecordedPart,
     RecordedSubmission,
     RefusalReceived,
     ReplyReceived,
     RequestSent,
+    StablePolicyInstalled,
+    TrafficRecorded,
 )
+
+
+def _describe_stable_version(request: Request, reply: Reply | PollReply) -> int | None:
+    if not states_stable_version(request, reply):
+        return None
+    return NO_PROMOTION if reply.stable_version is None else reply.stable_version
 
 
 class EventListener(AgentListener):
@@ -52,7 +63,8 @@ class EventListener(AgentListener):
 
     def record_reply(self, name: str, request: Request, reply: Reply | Refusal, now: float) -> None:
         if isinstance(reply, Refusal):
-            self._add_event(RefusalReceived(self._clock(), name, request.counter, int(reply.reason)))
+            is_stop = bool(reply.stop_token)
+            self._add_event(RefusalReceived(self._clock(), name, request.counter, int(reply.reason), is_stop))
             return
         outcomes = tuple((outcome.sequence, int(outcome.code), outcome.value) for outcome in reply.outcomes)
         part = RecordedPart(reply.part.target_version, reply.part.policy_digest.hex()) if reply.part else None
@@ -65,16 +77,39 @@ class EventListener(AgentListener):
                 outcomes,
                 part,
                 reply.may_act,
+                reply.is_rolled_back,
+                reply.lease_seconds if reply.part and reply.may_act else None,
+                _describe_stable_version(request, reply),
             )
         )
+
+    def record_poll_reply(self, name: str, request: Request, reply: PollReply, now: float) -> None:
+        fields = (
+            reply.may_act,
+            reply.is_rolled_back,
+            reply.lease_seconds,
+            _describe_stable_version(request, reply),
+        )
+        self._add_event(PollReplyReceived(self._clock(), name, request.counter, *fields))
 
     def record_policy(self, name: str, policy: Policy, now: float) -> None:
         self._add_event(
             PolicyInstalled(self._clock(), name, policy.version, policy.coefficients.digest.hex())
         )
 
+    def record_traffic(self, name: str, byte_count: int, byte_budget: int, now: float) -> None:
+        self._add_event(TrafficRecorded(self._clock(), name, byte_count, byte_budget))
+
+    def record_stable_policy(self, name: str, policy: Policy, now: float) -> None:
+        self._add_event(
+            StablePolicyInstalled(self._clock(), name, policy.version, policy.coefficients.digest.hex())
+        )
+
     def record_start(self, name: str, now: float) -> None:
         self._add_event(PermissionChanged(self._clock(), name, False, is_start=True))
+
+    def record_resumption(self, name: str, now: float) -> None:
+        self._add_event(AgentResumed(self._clock(), name))
 
     def record_permission(self, name: str, may_act: bool, now: float) -> None:
         self._add_event(PermissionChanged(self._clock(), name, may_act))

@@ -10,7 +10,9 @@ from fleetgrad.coordinator.entries import (
     Enrolment,
     Entry,
     EntryBody,
+    OperatorChange,
     OperatorPause,
+    Promotion,
     Quarantine,
     Reconfiguration,
     Rollback,
@@ -29,6 +31,8 @@ def is_stop(request: api.WriteRequest) -> bool:
     match request:
         case api.SetRollout(fraction=0) | api.SetQuarantine(is_release=False) | api.RevokeDevices():
             return True
+        case api.RevokeOperator():
+            return True
         case _:
             return isinstance(request, api.SetPause) and bool(request.reason)
 
@@ -43,9 +47,17 @@ def _is_stopped_device_relabelled(archive: Archive, enrolment: Enrolment, rollou
 
 
 def _is_undone(archive: Archive, request: api.WriteRequest, body: EntryBody, unseen_body: EntryBody) -> bool:
+    if isinstance(request, api.AdvanceRamp) or (
+        isinstance(unseen_body, Rollout) and unseen_body.is_ramp_step
+    ):
+        return False
     match body, unseen_body:
         case Rollout(), Rollout():
             return not is_stop(request)
+        case OperatorChange(name), OperatorChange(unseen_name):
+            return name == unseen_name and isinstance(request, api.AddOperator)
+        case Promotion(), Promotion() | Rollback():
+            return True
         case Enrolment() as enrolment, Rollout() as rollout:
             return _is_stopped_device_relabelled(archive, enrolment, rollout)
         case OperatorPause(reason=""), OperatorPause(reason=reason):

@@ -1,8 +1,14 @@
 """The rules that enrolled devices must satisfy."""
 
 import re
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from functools import lru_cache
+from itertools import chain
+from typing import NamedTuple
 
+import numpy as np
+
+from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.entries import Device, Enrolment, Entry
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, compute_agent_id
@@ -14,6 +20,7 @@ _SIMULATED_NAME_PATTERN = re.compile(f"{SIMULATED_NAME_PREFIX}(0|[1-9][0-9]*)")
 MAX_TEXT_LENGTH = 128
 _TEXT_RULE = f"must have 1 to {MAX_TEXT_LENGTH} printable characters, with no space at either end"
 
+_CACHED_NAME_COUNTS = range(1000, 20_000)
 _COORDINATE_MASK = 2**255 - 1
 _FIELD_PRIME = 2**255 - 19
 _SMALL_ORDER_COORDINATES = frozenset(
@@ -28,9 +35,44 @@ _SMALL_ORDER_COORDINATES = frozenset(
 """The Curve25519 points whose shared secret is zero. Listing them avoids a scalar multiplication per key."""
 
 
+def _hash_names(names: Sequence[str]) -> IntArray:
+    agent_ids = np.fromiter(map(compute_agent_id, names), np.int64)
+    agent_ids.flags.writeable = False
+    return agent_ids
+
+
+_hash_recent_names = lru_cache(4)(_hash_names)
+
+
+def compute_agent_ids(names: Sequence[str]) -> IntArray:
+    """A large entry's plan, the key index and the device table share one result."""
+    return _hash_recent_names(tuple(names)) if len(names) in _CACHED_NAME_COUNTS else _hash_names(names)
+
+
 def decode_coordinate(public_key: bytes) -> int:
     """Return the number that identifies an X25519 key. Several encodings give the same one (RFC 7748)."""
     return (int.from_bytes(public_key, "little") & _COORDINATE_MASK) % _FIELD_PRIME
+
+
+def hash_public_keys(public_keys: Sequence[bytes]) -> IntArray:
+    """Return a uniform 63-bit hash of each key's coordinate, with the mixing function of SplitMix64."""
+    if set(map(len, public_keys)) - {KEY_SIZE}:
+        public_keys = [decode_coordinate(key).to_bytes(KEY_SIZE, "little") for key in public_keys]
+    words = np.frombuffer(b"".join(public_keys), "<u8").reshape(-1, 4).copy()
+    words[:, 3] &= np.uint64(2**63 - 1)
+    for index in np.flatnonzero(words[:, 3] == 2**63 - 1).tolist():  # these may exceed the prime
+        words[index] = np.frombuffer(
+            decode_coordinate(public_keys[index]).to_bytes(KEY_SIZE, "little"), "<u8"
+        )
+    hashes = np.zeros(len(words), np.uint64)
+    for column in words.T:
+        hashes += column + np.uint64(0x9E3779B97F4A7C15)
+        for shift, factor in ((30, 0xBF58476D1CE4E5B9), (27, 0x94D049BB133111EB), (31, 1)):
+            hashes = (hashes ^ hashes >> np.uint64(shift)) * np.uint64(factor)
+    return (hashes >> np.uint64(1)).view(np.int64)
+
+
+_SMALL_ORDER_HASHES = hash_public_keys([c.to_bytes(KEY_SIZE, "little") for c in _SMALL_ORDER_COORDINATES])
 
 
 def is_usable_public_key(public_key: bytes) -> bool:
@@ -43,6 +85,13 @@ def convert_record(record: DeviceRecord) -> Device:
 
 def is_simulated_name(name: str) -> bool:
     return _SIMULATED_NAME_PATTERN.fullmatch(name) is not None
+
+
+def list_name_kinds(names: Sequence[str]) -> dict[bool, int]:
+    """Return the index of one name for each value of `is_simulated_name`."""
+    if SIMULATED_NAME_PREFIX not in "".join(names):
+        return {False: 0} if names else {}
+    return {match is not None: i for i, match in enumerate(map(_SIMULATED_NAME_PATTERN.fullmatch, names))}
 
 
 def create_mixed_fleet_error(enrolled_name: str) -> InputError:
@@ -75,18 +124,27 @@ def check_concurrent_enrolments(
             raise InputError(f"name={names[0]!r} was changed concurrently, at index={entry.index}")
 
 
-def _is_valid_text(text: str) -> bool:
-    return 0 < len(text) <= MAX_TEXT_LENGTH and text.isprintable() and text == text.strip()
+def _are_valid_texts(texts: list[str]) -> bool:
+    return (
+        all(texts)
+        and max(map(len, texts), default=0) <= MAX_TEXT_LENGTH
+        and "".join(texts).isprintable()
+        and list(map(str.strip, texts)) == texts
+    )
+
+
+def _are_valid_labels(keys: Collection[str], values: Collection[str]) -> bool:
+    return _are_valid_texts([*keys, *values]) and "=" not in "".join(keys)
 
 
 def validate_name_and_labels(name: str, labels: dict[str, str]) -> None:
     """Raises ValueError with the broken rule."""
-    if not _is_valid_text(name):
+    if not _are_valid_texts([name]):
         raise ValueError(f"a name {_TEXT_RULE}")
     if len(labels) > MAX_LABEL_COUNT:
         raise ValueError(f"{len(labels)} labels exceed the limit of {MAX_LABEL_COUNT}")
     for key, value in labels.items():
-        if not (_is_valid_text(key) and _is_valid_text(value)) or "=" in key:
+        if not _are_valid_labels([key], [value]):
             raise ValueError(
                 f"label {key[:200]!r}={value[:200]!r}: key and value {_TEXT_RULE}, "
                 "and the key must not contain '='"
@@ -117,3 +175,43 @@ def index_devices(devices: Iterable[Device]) -> dict[int, Device]:
         if first_name != device.name:
             raise InputError(f"the public_key of name={device.name!r} is also the key of {first_name!r}")
     return devices_by_id
+
+
+class DeviceBatch(NamedTuple):
+    """Valid and distinct devices."""
+
+    devices: list[Device]
+    agent_ids: IntArray
+    key_hashes: IntArray
+
+    def list_kind_examples(self) -> list[Device]:
+        """Return one device for each value of `is_simulated_name`."""
+        return [self.devices[i] for i in list_name_kinds([d.name for d in self.devices]).values()]
+
+    def select_devices(self, indexes: IntArray) -> "DeviceBatch":
+        devices = list(map(self.devices.__getitem__, indexes.tolist()))
+        return DeviceBatch(devices, self.agent_ids[indexes], self.key_hashes[indexes])
+
+
+def find_repeated_values(values: IntArray) -> IntArray:
+    values = np.sort(values)
+    return np.unique(values[1:][values[1:] == values[:-1]])
+
+
+def create_batch(devices: list[Device]) -> DeviceBatch:
+    """Apply the rules of `index_devices` to whole columns. It is called only to explain or drop a device."""
+    names, keys = [d.name for d in devices], [d.public_key for d in devices]
+    labels = [d.labels for d in devices]
+    if not (
+        _are_valid_texts(names)
+        and max(map(len, labels), default=0) <= MAX_LABEL_COUNT
+        and _are_valid_labels(set(chain(*labels)), set(chain(*map(dict.values, labels))))
+        and set(map(len, keys)) <= {KEY_SIZE}
+    ):
+        index_devices(devices)
+    batch = DeviceBatch(devices, compute_agent_ids(names), hash_public_keys(keys))
+    key_hashes = np.append(batch.key_hashes, _SMALL_ORDER_HASHES)
+    if len(find_repeated_values(batch.agent_ids)) or len(find_repeated_values(key_hashes)):
+        index_devices(devices)
+        return batch.select_devices(np.sort(np.unique(batch.agent_ids, return_index=True)[1]))
+    return batch

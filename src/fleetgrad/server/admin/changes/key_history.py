@@ -1,57 +1,153 @@
-"""Every public key that a log has enrolled, including the replaced ones."""
+"""Every public key that a log has enrolled, including the replaced ones, as a log-structured index.
 
+Invariant: the runs hold exactly the (key hash, agent ID) pairs of the enrolments up to `_head_index`.
+Each run is over four times as long as the next, so a pair is rewritten a logarithmic number of times.
+The files are a cache. A run that fails its checksum, or follows another log, is rebuilt with all later ones.
+"""
+
+import contextlib
 import threading
-from collections.abc import Sequence
-from itertools import takewhile
+import zlib
+from collections.abc import Iterator
+from pathlib import Path
+from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from fleetgrad.arrays import IntArray
-from fleetgrad.coordinator.entries import Device, Enrolment
-from fleetgrad.protocol.envelope import KEY_SIZE, compute_agent_id
-from fleetgrad.server.admin.changes.devices import decode_coordinate, is_simulated_name
+from fleetgrad.coordinator.entries import Enrolment, decode_entry
+from fleetgrad.server.admin.api import UnavailableError
+from fleetgrad.server.admin.changes.devices import compute_agent_ids, hash_public_keys, list_name_kinds
+from fleetgrad.server.files import write_file_durably
 from fleetgrad.storage.archive import Archive
 
+_LOCK_TIMEOUT_SECONDS = 1.0
+_MIN_SAVED_PAIR_COUNT = 1 << 16
+_MAX_MERGED_PAIR_COUNT = 1 << 21
+"""It bounds the memory and the time of a merge."""
+_RUN_LENGTH_RATIO = 4
 
-def _hash_keys(devices: Sequence[Device]) -> IntArray:
-    """Python's hash of bytes is SipHash with a random key, so a collision lasts only for this process."""
-    return np.array([hash(decode_coordinate(d.public_key).to_bytes(KEY_SIZE)) for d in devices], np.int64)
+
+class _Header(msgspec.Struct, frozen=True):
+    after_index: int
+    last_index: int
+    last_hash: bytes
+    device_kinds: frozenset[bool]
+
+
+class _Run(NamedTuple):
+    header: _Header
+    pairs: IntArray
+    """(2, pair_count): sorted key hashes, and agent IDs."""
+    path: Path | None = None
+
+
+def _sort_pairs(pairs: IntArray) -> IntArray:
+    return np.asarray(pairs.take(pairs[0].argsort(kind="stable"), axis=1))  # linear for two sorted runs
+
+
+def _read_run(path: Path) -> _Run:
+    """The file has the pairs, the header, the pairs' size and a checksum. Raises OSError or ValueError."""
+    data = np.memmap(path, np.uint8, "r").data
+    if zlib.crc32(data[:-4]) != int.from_bytes(data[-4:]):
+        raise ValueError(f"{path} fails its checksum")
+    size = int.from_bytes(data[-12:-4])
+    header = msgspec.msgpack.decode(data[size:-12], type=_Header)
+    return _Run(header, np.frombuffer(data[:size], np.int64).reshape(2, -1), path)
+
+
+def _save_run(run: _Run, directory: Path) -> _Run:
+    """The mapped file replaces the run in memory. A full disk only costs that memory."""
+    path = directory / str(run.header.after_index)
+    data = b"".join([run.pairs.tobytes(), msgspec.msgpack.encode(run.header), run.pairs.nbytes.to_bytes(8)])
+    with contextlib.suppress(OSError, ValueError):
+        write_file_durably(path, data + zlib.crc32(data).to_bytes(4))
+        return _read_run(path)
+    return run
 
 
 class KeyHistory:
-    """An index in memory, of 16 bytes per enrolment, that is built from the log at its first use."""
-
-    def __init__(self) -> None:
+    def __init__(self, directory: Path | None = None) -> None:
+        self._directory = directory
         self._lock = threading.Lock()
-        self._head_index = 0
-        self._key_hashes: IntArray = np.empty(0, np.int64)
-        self._agent_ids: IntArray = np.empty(0, np.int64)
-        self.device_kinds: set[bool] = set()
+        self._runs: list[_Run] = []
+        self._read_index = 0
+
+    @property
+    def _head_index(self) -> int:
+        return self._runs[-1].header.last_index if self._runs else 0
+
+    @property
+    def device_kinds(self) -> frozenset[bool]:
         """The values of `is_simulated_name` among the enrolled devices."""
+        return frozenset[bool]().union(*(run.header.device_kinds for run in self._runs))
 
-    def read_new_entries(self, archive: Archive) -> None:
-        with self._lock:
-            key_hashes, agent_ids = [self._key_hashes], [self._agent_ids]
-            entries = archive.entries.iterate_admin_entries()
-            for entry in takewhile(lambda entry: entry.index > self._head_index, entries):
-                if isinstance(entry.body, Enrolment):
-                    names = [device.name for device in entry.body.devices]
-                    key_hashes.append(_hash_keys(entry.body.devices))
-                    agent_ids.append(np.fromiter(map(compute_agent_id, names), np.int64))
-                    self.device_kinds.update(map(is_simulated_name, names))
-            all_hashes = np.concatenate(key_hashes)
-            order = all_hashes.argsort(kind="stable")  # linear in the sorted prefix
-            self._key_hashes, self._agent_ids = all_hashes[order], np.concatenate(agent_ids)[order]
-            self._head_index = max(self._head_index, archive.head_index)
+    def _load_runs(self, directory: Path, archive: Archive) -> None:
+        with contextlib.suppress(OSError, ValueError):
+            while True:
+                run = _read_run(directory / str(self._head_index))
+                if run.header.last_index > archive.head_index:
+                    return
+                record = archive.entries.admin_index.find_record(run.header.last_index, archive.state)
+                if record is None or record.entry_hash != run.header.last_hash:
+                    return
+                self._runs = [*self._runs, run]
 
-    def find_holders(self, devices: Sequence[Device]) -> list[tuple[Device, int]]:
-        """Pair each of `devices` with the agent ID of every device that has or had its public key."""
-        key_hashes = _hash_keys(devices)
-        with self._lock:
-            starts = self._key_hashes.searchsorted(key_hashes, "left")
-            ends = self._key_hashes.searchsorted(key_hashes, "right")
-            return [
-                (devices[index], agent_id)
-                for index in np.flatnonzero(ends > starts).tolist()
-                for agent_id in set(self._agent_ids[starts[index] : ends[index]].tolist())
-            ]
+    def _add_run(self, run: _Run) -> None:
+        runs, merged_paths = list(self._runs), []
+        while runs and runs[-1].pairs.shape[1] <= min(
+            _RUN_LENGTH_RATIO * run.pairs.shape[1], _MAX_MERGED_PAIR_COUNT - run.pairs.shape[1]
+        ):
+            header, pairs, path = runs.pop()
+            kinds = header.device_kinds | run.header.device_kinds
+            header = _Header(header.after_index, run.header.last_index, run.header.last_hash, kinds)
+            run = _Run(header, _sort_pairs(np.hstack([pairs, run.pairs])))
+            merged_paths.append(path)
+        if self._directory and run.pairs.shape[1] >= _MIN_SAVED_PAIR_COUNT:
+            run = _save_run(run, self._directory)
+        self._runs = [*runs, run]
+        for path in set(merged_paths) - {run.path}:
+            if path:
+                with contextlib.suppress(OSError):
+                    path.unlink()
+
+    @contextlib.contextmanager
+    def _hold_lock(self) -> Iterator[None]:
+        """A request must not keep a reader thread for the duration of a rebuild."""
+        if not self._lock.acquire(timeout=_LOCK_TIMEOUT_SECONDS):
+            raise UnavailableError("the index of the public keys is catching up with the log")
+        try:
+            yield
+        finally:
+            self._lock.release()
+
+    def read_new_entries(self, archive: Archive, is_cancelled: threading.Event | None = None) -> None:
+        with self._hold_lock():
+            if self._directory and not (self._runs or self._read_index):
+                self._load_runs(self._directory, archive)
+            after_index = max(self._head_index, self._read_index)
+            for record in archive.entries.admin_index.list_records(after_index, archive.state):
+                if is_cancelled and is_cancelled.is_set():
+                    return
+                if record.has_body_type((Enrolment,)):
+                    body = decode_entry(archive.entries.read_admin_entry(record)).body
+                    assert isinstance(body, Enrolment)
+                    names, keys = [d.name for d in body.devices], [d.public_key for d in body.devices]
+                    pairs = _sort_pairs(np.array([hash_public_keys(keys), compute_agent_ids(names)]))
+                    kinds = frozenset(list_name_kinds(names))
+                    header = _Header(self._head_index, record.entry_index, record.entry_hash, kinds)
+                    self._add_run(_Run(header, pairs))
+                self._read_index = record.entry_index
+
+    def find_holders(self, key_hashes: IntArray) -> list[tuple[int, int]]:
+        """Pair the index of each of `key_hashes` with the agent ID of each present or past holder."""
+        order = key_hashes.argsort()
+        sorted_hashes, holders = key_hashes[order], set()
+        for hashes, agent_ids in (run.pairs for run in self._runs if run.pairs.size):
+            starts = hashes.searchsorted(sorted_hashes)
+            indexes = np.flatnonzero(hashes.take(starts, mode="clip") == sorted_hashes)
+            ends = hashes.searchsorted(sorted_hashes[indexes], "right")
+            for index, start, end in zip(order[indexes].tolist(), starts[indexes], ends, strict=True):
+                holders |= {(index, agent_id) for agent_id in agent_ids[start:end].tolist()}
+        return sorted(holders)

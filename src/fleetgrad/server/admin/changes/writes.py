@@ -6,46 +6,60 @@ from collections.abc import Collection, Sequence
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.config.safety import check_job_safety
 from fleetgrad.coordinator.entries import (
+    LOG_FORMAT,
     ChainError,
     Device,
     Enrolment,
     Entry,
     EntryBody,
+    FormatUpgrade,
     JobPart,
     JobUpdate,
+    MembershipChange,
+    Operator,
+    OperatorChange,
     OperatorPause,
+    Promotion,
     Quarantine,
+    Ramp,
     Reconfiguration,
+    Resumption,
     Revocation,
     Rollback,
     Rollout,
-    Round,
+    decode_entry,
     encode_entry,
 )
-from fleetgrad.coordinator.job import find_job_part
+from fleetgrad.coordinator.job import find_job_part, read_job
 from fleetgrad.coordinator.job_update import create_job_update
+from fleetgrad.coordinator.operators import add_operator, read_operators, revoke_operator
 from fleetgrad.coordinator.pauses import AUTOMATIC_PAUSE_PREFIX
+from fleetgrad.coordinator.promotion import create_promotion, create_resumption, find_origin_version
+from fleetgrad.coordinator.ramps import advance_ramp, apply_command
 from fleetgrad.coordinator.rollback import create_rollback
-from fleetgrad.coordinator.rollout import change_rollout
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api, documents
+from fleetgrad.server.admin.access import Access, Caller, check_operator_certificate, find_required_access
 from fleetgrad.server.admin.changes.conflicts import check_conflicts
 from fleetgrad.server.admin.changes.devices import (
+    DeviceBatch,
     check_concurrent_enrolments,
+    create_batch,
     create_collision_error,
     create_mixed_fleet_error,
     decode_coordinate,
-    index_devices,
+    hash_public_keys,
     is_simulated_name,
 )
 from fleetgrad.server.admin.changes.key_history import KeyHistory
-from fleetgrad.server.admin.queries.device_queries import find_devices_by_id, get_devices
+from fleetgrad.server.admin.queries.device_queries import get_devices
 from fleetgrad.storage.archive import Archive
-from fleetgrad.storage.archive_database import encode_json
 
 
 class WritePlan(msgspec.Struct, frozen=True):
@@ -89,12 +103,17 @@ def _check_fleet_stays_unmixed(archive: Archive, devices: Collection[Device], hi
 
 
 def _check_keys_are_unused(
-    archive: Archive, holders: list[tuple[Device, int]], changes: dict[int, Device], reuses_keys: bool
+    archive: Archive, history: KeyHistory, new_keys: DeviceBatch, reuses_keys: bool
 ) -> None:
     """A key identifies one device, so that revoking the device or replacing the key invalidates it."""
+    if not (holders := history.find_holders(new_keys.key_hashes)):
+        return
     records = archive.agents.find_agents("agent_id", list({agent_id for _, agent_id in holders}))
-    for device, agent_id in holders:
-        holder = records[agent_id]
+    changes = dict(zip(new_keys.agent_ids.tolist(), new_keys.devices, strict=True))
+    for index, agent_id in holders:
+        if agent_id not in records:
+            raise api.UnavailableError(f"agent_id={agent_id} was enrolled after the request's snapshot")
+        device, holder = new_keys.devices[index], records[agent_id]
         holder_key = changes.get(agent_id, holder).public_key
         if holder.is_revoked:
             problem = f"belongs to the revoked device {holder.name!r}; give the device a new key"
@@ -112,49 +131,56 @@ def _check_keys_are_unused(
 def _create_enrolment(
     archive: Archive, request: api.EnrolDevices, concurrent_entries: Sequence[Entry], history: KeyHistory
 ) -> Enrolment | None:
-    changes = index_devices(request.devices)
-    new_keys, unchanged_ids = dict(changes), []
-    for agent_id, record in find_devices_by_id(archive, changes).items():
-        device = changes[agent_id]
-        if record.name != device.name:
-            raise create_collision_error(device.name, record.name)
-        if device.public_key.hex() == record.public_key:
-            del new_keys[agent_id]
-            if device.labels == record.labels:
-                del changes[agent_id]
-                unchanged_ids.append(agent_id)
     if not request.devices:
         return None
-    devices_by_name = {device.name: device for device in changes.values()}
-    check_concurrent_enrolments(concurrent_entries, devices_by_name, changed_names=devices_by_name)
-    if new_keys:
+    batch = create_batch(request.devices)
+    is_enrolled = archive.agents.find_agent_indexes(batch.agent_ids) > 0
+    has_new_key, is_changed = ~is_enrolled, ~is_enrolled
+    enrolled_ids = batch.agent_ids[is_enrolled].tolist()
+    records = archive.agents.find_agents("agent_id", enrolled_ids)
+    for index, agent_id in zip(np.flatnonzero(is_enrolled).tolist(), enrolled_ids, strict=True):
+        device, record = batch.devices[index], records[agent_id]
+        if record.name != device.name:
+            raise create_collision_error(device.name, record.name)
+        if device.public_key != record.public_key:
+            has_new_key[index] = is_changed[index] = True
+        elif device.labels != msgspec.json.decode(record.labels_json):
+            is_changed[index] = True
+    changes = batch.select_devices(np.flatnonzero(is_changed)).devices
+    if concurrent_entries:
+        devices_by_name = {device.name: device for device in changes}
+        check_concurrent_enrolments(concurrent_entries, devices_by_name, changed_names=devices_by_name)
+    if has_new_key.any():
+        new_keys = batch.select_devices(np.flatnonzero(has_new_key))
         history.read_new_entries(archive)
         if archive.state.config.time_scale == 1 and not request.allows_mixed_fleet:
-            _check_fleet_stays_unmixed(archive, new_keys.values(), history)
-        holders = history.find_holders(list(new_keys.values()))
-        _check_keys_are_unused(archive, holders, changes, request.reuses_keys)
-    return Enrolment(list(changes.values()), tuple(unchanged_ids))
+            _check_fleet_stays_unmixed(archive, new_keys.list_kind_examples(), history)
+        _check_keys_are_unused(archive, history, new_keys, request.reuses_keys)
+    return Enrolment(changes, tuple(batch.agent_ids[~is_changed].tolist()))
 
 
-def create_revocation(archive: Archive, names: list[str], reason: str) -> Revocation | None:
+def create_revocation(
+    archive: Archive, names: list[str], reason: str, history: KeyHistory
+) -> Revocation | None:
     """Also revoke the devices that share a key with one of `names`, which releases before 0.5.0 allowed."""
-    public_keys = [record.public_key.upper() for record in get_devices(archive, names)]
-    rows = archive.connection.execute(
-        "SELECT agent_index FROM agents WHERE hex(public_key) IN (SELECT value FROM json_each(?))",
-        (encode_json(public_keys),),
-    )
-    records = archive.agents.find_agents("agent_index", [index for (index,) in rows])
+    public_keys = {bytes.fromhex(record.public_key) for record in get_devices(archive, names)}
+    history.read_new_entries(archive)
+    agent_ids = {agent_id for _, agent_id in history.find_holders(hash_public_keys(list(public_keys)))}
+    holders = archive.agents.find_agents("agent_id", sorted(agent_ids)).values()
+    records = {holder.agent_index: holder for holder in holders if holder.public_key in public_keys}
     agent_indexes = [index for index, record in records.items() if not record.is_revoked]
     return Revocation(sorted(agent_indexes), reason) if agent_indexes else None
 
 
-def _create_reconfiguration(config: CoordinatorConfig, settings: dict[str, Any]) -> Reconfiguration:
+def _create_reconfiguration(archive: Archive, settings: dict[str, Any]) -> Reconfiguration:
+    config, job = archive.state.config, read_job(archive).config
     try:
-        changed = msgspec.convert(msgspec.structs.asdict(config) | settings, CoordinatorConfig, strict=False)
+        changed = msgspec.convert(msgspec.to_builtins(config) | settings, CoordinatorConfig, strict=False)
     except msgspec.ValidationError as error:
         raise InputError(f"settings={settings}: {error}") from error
     if changed.time_scale != config.time_scale:
         raise InputError(f"time_scale={config.time_scale} is fixed when the cluster is created")
+    check_job_safety(msgspec.structs.replace(job, coordinator=changed), committed=job)
     return Reconfiguration(changed, tuple(settings))
 
 
@@ -171,15 +197,36 @@ def _create_job_update(archive: Archive, request: api.UpdateJob) -> JobUpdate:
     )
 
 
+def _create_operator_change(
+    archive: Archive, request: api.AddOperator | api.RevokeOperator, caller: Caller
+) -> OperatorChange | None:
+    """Nobody can revoke their own certificate, so each revocation leaves an administrator."""
+    if archive.state.log_format < 2:  # it rises a few seconds after the last replica's upgrade
+        raise api.UnavailableError("operators need log_format=2; upgrade every replica first")
+    operators, digest, now = read_operators(archive), caller.authority_digest, time.time()
+    if isinstance(request, api.AddOperator):
+        check_operator_certificate(request.name, request.certificate)
+        expiry_time = now + request.valid_days * 86_400
+        operator = Operator(request.name, request.role, request.certificate, digest, expiry_time)
+        return add_operator(operators, operator, now)
+    if request.name == caller.name:
+        raise InputError(f"name={request.name!r} is your own; another administrator must revoke it")
+    return revoke_operator(operators, request.name, digest, request.reason)
+
+
 def _create_body(
-    archive: Archive, request: api.WriteRequest, concurrent_entries: Sequence[Entry], key_history: KeyHistory
+    archive: Archive,
+    request: api.WriteRequest,
+    concurrent_entries: Sequence[Entry],
+    key_history: KeyHistory,
+    caller: Caller | None,
 ) -> EntryBody | None:
     """A reversible write is recorded even if it changes nothing, so that a late attempt finds its ID."""
     match request:
         case api.EnrolDevices():
             return _create_enrolment(archive, request, concurrent_entries, key_history)
         case api.RevokeDevices():
-            return create_revocation(archive, request.names, request.reason)
+            return create_revocation(archive, request.names, request.reason, key_history)
         case api.SetQuarantine():
             indexes = sorted(record.agent_index for record in get_devices(archive, request.names))
             return Quarantine(indexes, request.is_release, archive.state.quarantine_index, request.reason)
@@ -188,22 +235,73 @@ def _create_body(
                 raise InputError(f"reason={request.reason!r} starts with a prefix that only the learner uses")
             return OperatorPause(request.reason)
         case api.RollBackPolicy():
-            return create_rollback(archive, request.source_version, request.reason)
-        case api.SetRollout(fraction=fraction, labels=labels, reason=reason):
-            return change_rollout(archive.state.rollout, fraction, labels, request.keeps_label_shares, reason)
+            version = request.source_version
+            if archive.state.stable_policy:  # the state compares it with the stable policy's origin
+                version = find_origin_version(archive, version)
+            return create_rollback(archive, version, request.reason)
+        case api.SetRollout(fraction=fraction, labels=labels, keeps_label_shares=keeps_label_shares):
+            ramp = Ramp(
+                labels, fraction, keeps_label_shares, request.ramp_seconds or 0.0, request.write_id.commit_id
+            )
+            return apply_command(archive.state.rollout, ramp, request.reason)
+        case api.PromotePolicy():
+            return create_promotion(archive, request.source_version, request.canary_fraction, request.reason)
+        case api.ResumeCandidate():
+            return create_resumption(archive)
+        case api.AdvanceRamp():
+            return advance_ramp(archive.state.rollout, request.ramp_id, request.step_index)
         case api.AddJobPart():
             return JobPart(request.data)
         case api.UpdateJob():
             return _create_job_update(archive, request)
         case api.ConfigureTraining():
-            return _create_reconfiguration(archive.state.config, request.settings)
+            return _create_reconfiguration(archive, request.settings)
+        case api.ChangeRepository():
+            current = archive.state.repository
+            if current and current.repository_id == request.change.repository.repository_id:
+                return None
+            if current and current.repository_id != request.parent_repository_id:
+                raise InputError(f"the repository was changed concurrently, to url={current.url}; try again")
+            if request.key_index != archive.state.key_index:
+                raise InputError("the server key was replaced concurrently; try again with another URL")
+            return request.change
+        case api.CommitKeys():
+            link = archive.state.repository
+            recovery_public_key = link.recovery_public_key if link else b""
+            if (request.parent_keys, request.recovery_public_key) != (
+                archive.state.keys,
+                recovery_public_key,
+            ):
+                raise api.UnavailableError("the keys were changed concurrently")
+            return request.change
+        case api.RecordFirmware():
+            return request.record
+        case api.CommitMembership(membership=membership):
+            version = archive.state.membership.version if archive.state.membership else 0
+            if membership.version != version + 1:
+                raise api.UnavailableError(f"the membership was changed concurrently, to version={version}")
+            return MembershipChange(membership)
+        case api.AddOperator() | api.RevokeOperator():
+            assert caller is not None
+            return _create_operator_change(archive, request, caller)
+        case api.UpgradeLogFormat():
+            return FormatUpgrade(LOG_FORMAT) if archive.state.log_format < LOG_FORMAT else None
 
 
 def _is_still_valid(plan: WritePlan, concurrent_entries: Sequence[Entry]) -> bool:
     """Rounds change nothing that a body depends on, except the parent of a new version."""
-    return not isinstance(plan.body, Rollback | JobUpdate) and all(
-        isinstance(entry.body, Round) for entry in concurrent_entries if entry.index >= plan.result.head_index
+    return not isinstance(plan.body, Rollback | JobUpdate | Promotion | Resumption) and all(
+        entry.index < plan.result.head_index for entry in concurrent_entries
     )
+
+
+def _read_concurrent_entries(archive: Archive, request: api.WriteRequest) -> list[Entry]:
+    """Return the entries that the request's author has not seen, without the rounds."""
+    own_indexes = set(request.own_entry_indexes if isinstance(request, api.EnrolDevices) else ())
+    records = archive.entries.admin_index.list_records(request.write_id.after_index, archive.state)
+    return [
+        decode_entry(archive.entries.read_admin_entry(r)) for r in records if r.entry_index not in own_indexes
+    ]
 
 
 def plan_write(
@@ -211,30 +309,41 @@ def plan_write(
     request: api.WriteRequest,
     lost_plan: WritePlan | None = None,
     key_history: KeyHistory | None = None,
+    caller: Caller | None = None,
 ) -> WritePlan:
-    """`lost_plan` is the attempt whose index another entry took. Reusing it makes the retry fast."""
+    """`lost_plan` is the attempt whose index another entry took. Reusing it makes the retry fast.
+
+    `caller` is None for a replica's own task. Any other is authorized again, as of the archive's head.
+    """
     state, write_id = archive.state, request.write_id
-    concurrent_entries = list(archive.iterate_entries(write_id.after_index + 1, state.head_index))
+    if state.fence_reason:
+        raise api.create_fenced_error(state.fence_reason)
+    concurrent_entries = _read_concurrent_entries(archive, request)
     for entry in concurrent_entries:
         if entry.commit_id == write_id.commit_id:
             if isinstance(request, api.EnrolDevices) and not _describe_write(archive, entry).device_count:
                 # Its author would otherwise be told that the devices are unchanged.
                 check_concurrent_enrolments(concurrent_entries, {d.name: d for d in request.devices})
             return WritePlan(_describe_write(archive, entry))
+    if caller:  # a request that only a replica can send to itself serves one of an administrator
+        access, action = find_required_access(request, state)
+        caller.check_access(read_operators(archive), min(access, Access.ADMINISTRATOR), action)
     if isinstance(request, api.AddJobPart) and (part := find_job_part(archive, request.data)):
         return WritePlan(_describe_write(archive, part))
     if lost_plan is not None and _is_still_valid(lost_plan, concurrent_entries):
         body = lost_plan.body
     else:
-        body = _create_body(archive, request, concurrent_entries, key_history or KeyHistory())
+        body = _create_body(archive, request, concurrent_entries, key_history or KeyHistory(), caller)
     if body is None:
         return WritePlan(documents.WriteResult(state.head_index, state.version, 0, time.time()))
     check_conflicts(archive, request, body, concurrent_entries)
-    entry = Entry(state.head_index + 1, state.head_hash, write_id.commit_id, time.time(), body)
+    operator_name = caller.name if caller else ""
+    entry = Entry(state.head_index + 1, state.head_hash, write_id.commit_id, time.time(), body, operator_name)
+    if isinstance(request, api.CheckEnrolment):
+        return WritePlan(_describe_write(archive, entry))
     data = encode_entry(entry)
     try:
         validate_entry(archive, data)
     except ChainError as error:
         raise InputError(f"{type(request).__name__} would make an invalid entry: {error}") from error
-    is_dry_run = isinstance(request, api.CheckEnrolment)
-    return WritePlan(_describe_write(archive, entry), None if is_dry_run else data, body)
+    return WritePlan(_describe_write(archive, entry), data, body)

@@ -2,6 +2,7 @@
 
 import contextlib
 import http.client
+import ssl
 import time
 from collections.abc import Iterator, Sequence
 from pathlib import Path
@@ -22,6 +23,15 @@ _CONNECT_TIMEOUT_SECONDS = 1.0
 _RESPONSE_TIMEOUT_SECONDS = 15.0
 _RETRY_INTERVAL_SECONDS = 0.1
 _CHUNK_BYTES = 4 << 20
+_UNKNOWN_REQUEST = "its release does not know this request; upgrade every replica"
+_UNTRUSTED_REPLICA = (
+    "its certificate is not this directory's cluster's; after a restore or a certificate rotation, every "
+    "operator needs a new directory"
+)
+
+
+class UnknownRequestError(UnavailableError):
+    """No replica served the request, and at least one has a release without it."""
 
 
 def _list_local_data_paths(config: AdministratorConfig) -> list[Path]:
@@ -69,12 +79,18 @@ class AdminTransport:
                 connection.request("GET" if body is None else "POST", path, body)
                 response = connection.getresponse()
                 if response.status != 200:
-                    error_type = InputError if response.status < 500 else UnavailableError
-                    raise error_type(response.read().decode(errors="replace"))
+                    message = response.read().decode(errors="replace")
+                    if message.endswith("at `$.type`"):  # during a rolling upgrade, another replica knows it
+                        raise UnavailableError(_UNKNOWN_REQUEST)
+                    if response.status == 403:
+                        raise api.AccessDeniedError(message)
+                    raise (InputError if response.status < 500 else UnavailableError)(message)
                 while chunk := response.read(_CHUNK_BYTES):
                     yield chunk
                 if response.length:
                     raise UnavailableError(f"the response ended with missing_bytes={response.length}")
+        except ssl.SSLCertVerificationError as error:
+            raise UnavailableError(_UNTRUSTED_REPLICA) from error
         except (OSError, http.client.HTTPException) as error:
             raise UnavailableError(f"{type(error).__name__}: {error}") from error
 
@@ -101,5 +117,8 @@ class AdminTransport:
                 else:
                     self._replica_index = index
                     return msgspec.msgpack.decode(content, type=schema)
+            if set(failures.values()) in ({_UNKNOWN_REQUEST}, {_UNTRUSTED_REPLICA}):
+                break
         causes = "; ".join(f"{name}: {cause}" for name, cause in failures.items())
-        raise UnavailableError(f"no replica served {type(request).__name__} ({causes})")
+        error_type = UnknownRequestError if _UNKNOWN_REQUEST in failures.values() else UnavailableError
+        raise error_type(f"no replica served {type(request).__name__} ({causes})")

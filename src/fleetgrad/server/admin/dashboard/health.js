@@ -1,15 +1,15 @@
-// What the data says about the cluster's health. The first six limits are those of deploy/alerts/rules.yml.
+// What the data says about the cluster's health. The first seven limits are those of deploy/alerts/rules.yml.
 
-import { formatCount, formatDevices, formatDuration, formatPercent, formatTime } from "./format.js";
+import { formatCount, formatDevices, formatDuration, formatName, formatPercent, formatTime } from "./format.js";
 
 const MAX_REFUSED_SHARE = 0.1;
 const MAX_COALITION_SHARE = 0.05;
 const MAX_REFUSING_SHARE = 0.35;
 const MAX_LABEL_REFUSING_SHARE = 0.5;
 const MIN_REFUSING_COUNT = 3;
-const MAX_SEPARABILITY = 0.72;
+const MAX_RANGE_ERROR = 1;
+const MAX_SIMULATOR_CORRECTION = 0.5;
 const MAX_SUSPECT_SHARE = 0.02;
-const COVERAGE_STEP_COUNT = 60;
 const CURRENT_ROUND_COUNT = 20;
 /** An honest fleet shows a coalition in a single step now and then. */
 const MIN_STEP_COUNT = 10;
@@ -60,6 +60,12 @@ function describeRefusals(rollout) {
   return texts.length > 0 && `Online devices refuse the latest version after their own check: ${texts.join(", ")}.`;
 }
 
+function describeDeviceCount(count, presumedCount, { incomplete_replicas: replicaNames }) {
+  if (presumedCount === 0 && replicaNames.length === 0) return `${formatCount(count)}.`;
+  const cause = replicaNames.length > 0 ? `The latest records of ${replicaNames.join(", ")} have not arrived` : "Records were lost in a crash, a restore or an upgrade";
+  return `at most ${formatCount(count)}. ${cause}, so this upper bound includes ${formatCount(presumedCount)} without a recorded lease.`;
+}
+
 function describeAbsence({ has_quorum: hasQuorum, active_count: activeCount, ...status }) {
   if (status.enrolled_count === status.revoked_count) return "No device is enrolled. Run “fleetgrad agents enrol”.";
   return hasQuorum && activeCount === 0 && "No device has sent a gradient in the last window.";
@@ -80,11 +86,20 @@ function describeStaleness({ status, ...dashboard }, recentRounds) {
   return `${formatPercent(staleShare)} of recent submissions were too old to apply.${cause ?? ""}`;
 }
 
+/** Return the coverage that a step shows, as `training coverage` names it, or "" for a step without a calibration. */
+export function getCoverage(step) {
+  if (step?.range_error > MAX_RANGE_ERROR) return "ranges off";
+  if (step?.simulator_correction > MAX_SIMULATOR_CORRECTION) return "model error";
+  return Number.isFinite(step?.range_error) ? "covered" : "";
+}
+
 function describeCoverage({ rounds }) {
-  const values = rounds.map((round) => round.separability).filter(Number.isFinite).slice(-COVERAGE_STEP_COUNT);
-  const mean = sumValues(values) / values.length;
-  if (values.length < COVERAGE_STEP_COUNT / 2 || mean <= MAX_SEPARABILITY) return "";
-  return `The fleet's gradients differ from the simulator's (separability ${mean.toFixed(2)}). Either its ranges do not cover the fleet, or many devices are hostile.`;
+  const step = rounds.findLast((round) => round.version);
+  const cause = {
+    "ranges off": `The fleet has moved the simulator out of these ranges: ${step?.off_ranges.join(", ")}.`,
+    "model error": "The fleet overrules the simulator, and no range explains why.",
+  }[getCoverage(step)];
+  return cause && `${cause} The lower margin applies. See “fleetgrad training coverage”.`;
 }
 
 function describeAttack(status, rounds, suspects) {
@@ -110,25 +125,27 @@ export function listProblems(dashboard, suspects) {
   const isStalled = status.has_quorum && overdueSeconds > 5;
   const failedNames = status.replicas
     .filter(({ state, detail }) => !["serving", "storage_only"].includes(state) || detail)
-    .map(({ name }) => name);
+    .map(({ name, state }) => `${name} (${formatName(state)})`);
+  const failureText = failedNames.length > 0 ? `Not fully serving: ${failedNames.join(", ")}.` : "";
   const rollback = dashboard.events.find((event) => event.is_automatic && dashboard.unix_time - event.unix_time < ROLLBACK_NOTICE_SECONDS);
   const evaluation = findCurrentGain(dashboard);
   const unstoppedCount = rollout?.unstopped_count ?? 0;
   const isUndeployed = rollout?.device_count > 0 && rollout.shares.every((share) => !share.fraction || !share.acting_count);
   return [
-    ["No quorum", "red", !status.has_quorum && "Agents are refused, and this page shows the last state of one replica."],
+    ["No quorum", "red", !status.has_quorum && `Agents are refused, and this page shows the last state of one replica. ${failureText}`],
+    ["No repository", "red", status.repository?.detail && `No change can be confirmed: ${status.repository.detail}.`],
     ["Stalled", "red", isStalled && `The open round was due ${formatDuration(overdueSeconds)} ago.`],
     ["Automatic rollback", "red", rollback && `At ${formatTime(rollback.unix_time)} the learner restored ${rollback.details}`],
     ["Attack or fault", "red", describeAttack(status, rounds, suspects)],
     ["Policy refused", "red", rollout && describeRefusals(rollout)],
     ["Paused", "amber", status.pause_reason && `No version is being committed. ${status.pause_reason}`],
-    ["Degraded", "amber", status.has_quorum && failedNames.length > 0 && `Not fully serving: ${failedNames.join(", ")}.`],
+    ["Degraded", "amber", status.has_quorum && failureText],
     ["Below thermostat", "amber", evaluation?.gain < 0 && `Version ${formatCount(evaluation.version)} is worse than the thermostat.`],
     ["Not covered", "amber", describeCoverage(dashboard)],
     ["Late gradients", "amber", describeStaleness(dashboard, rounds)],
     ["No devices", "amber", describeAbsence(status)],
-    ["Not stopped", "amber", unstoppedCount > 0 && `Devices that may still act outside the rollout: ${formatCount(unstoppedCount)}. “fleetgrad rollout devices --unstopped” lists them.`],
-    ["Rollback pending", "amber", rollout?.rolled_back_count > 0 && `Devices that lack the last rollback, and may still act on a rolled-back version: ${formatCount(rollout.rolled_back_count)}.`],
+    ["Not stopped", "amber", unstoppedCount > 0 && `Devices that may still act outside the rollout: ${describeDeviceCount(unstoppedCount, rollout.presumed_unstopped_count, rollout)} “fleetgrad rollout devices --unstopped” lists them.`],
+    ["Rollback pending", "amber", rollout?.rolled_back_count > 0 && `Devices that lack the last rollback, and may still act on a rolled-back version: ${describeDeviceCount(rollout.rolled_back_count, rollout.presumed_rolled_back_count, rollout)}`],
     ["Not deployed", "amber", isUndeployed && "No device is in the rollout. The gain below is only simulated."],
   ]
     .filter(([, , notice]) => notice)

@@ -11,6 +11,7 @@ import {
   countOutcome,
   describeLabelRefusals,
   findCurrentGain,
+  getCoverage,
   listOpenSuspects,
   sumValues,
 } from "./health.js";
@@ -29,6 +30,7 @@ const OUTCOMES = [
 const ACTIVITY_HEADINGS = {
   latest_version: "Latest version",
   older_version: "Older version",
+  starting: "Starting",
   refusing: "Refusing",
   overridden: "Overridden",
   faulty: "Faulty",
@@ -37,6 +39,7 @@ const ACTIVITY_HEADINGS = {
 };
 const EVENT_MARKERS = {
   rollback: { name: "rollback", color: "red" },
+  restore: { name: "restore", color: "red" },
   update: { name: "job update", color: "violet" },
   rollout: { name: "rollout", color: "amber" },
 };
@@ -62,9 +65,15 @@ function formatAgentTraffic(timeScale) {
   return agentHours > 0 && trafficSamples.at(-1).activeCount > 0 ? `${(byteCount / 1000 / agentHours).toFixed(0)} KB` : "–";
 }
 
-function describeActingDevices({ activity_counts: counts, acting_count: actingCount }) {
+/** A device that got its lease after it reported "off" acts before it reports again. */
+const getCurrentActivities = ({ activity_counts: counts, starting_count: starting }) => ({ ...counts, starting, off: (counts.off ?? 0) - starting });
+/** A replica of release 0.7.0 leaves `permitted_count` at 0. */
+const countPermitted = (counts) => Math.max(counts.permitted_count, counts.acting_count, counts.unstopped_count ?? 0);
+
+function describeActingDevices(rollout) {
+  const counts = getCurrentActivities(rollout);
   const suffix = counts.unknown ? `, ${formatCount(counts.unknown)} unknown` : "";
-  return [formatCount(countActivities(counts, "latest_version", "older_version")), `${formatCount(actingCount)} may act${suffix}`];
+  return [formatCount(countActivities(counts, "latest_version", "older_version", "starting")), `${formatCount(countPermitted(rollout))} may act${suffix}`];
 }
 
 function drawFigures(dashboard) {
@@ -161,14 +170,14 @@ function drawVersions({ rounds, events, version_lag_limit: lagLimit }) {
     ...steps.map((round) => [
       round,
       formatCount(round.version),
-      [...countCommittedOutcomes(round).map(formatCount), formatPercent(round.coalition_fraction), round.separability?.toFixed(2) ?? "–"],
+      [...countCommittedOutcomes(round).map(formatCount), formatPercent(round.coalition_fraction), getCoverage(round) || "–"],
     ]),
     ...recentEvents.map((event) => [event, createCaptioned(formatCount(event.version), `${formatAction(event)}: ${event.details}`), Array(5).fill("–")]),
   ]
     .map(([{ version, unix_time: time }, title, counts]) => [version, title, formatTime(time), ...counts])
     .sort(([first], [second]) => second - first)
     .slice(0, VERSION_ROW_COUNT);
-  const headings = ["Version", "Committed", "Applied", "Filtered", "Stale", "In a coalition", "Separability"];
+  const headings = ["Version", "Committed", "Applied", "Filtered", "Stale", "In a coalition", "Simulator"];
   const placeholder = "No version in recent rounds";
   drawTable(getElement("versions"), headings, rows, placeholder);
   if (steps.length === 0) return drawPlaceholder(getElement("lag-chart"), placeholder);
@@ -194,17 +203,56 @@ function drawEvents({ events }) {
   drawTable(getElement("events"), ["Change", "Committed"], rows, "No change is reported");
 }
 
+/** The card is hidden unless a device has yet to stop, or a ramp runs. */
+function drawStop({ rollout, unix_time: unixTime }) {
+  const stop = rollout?.stop;
+  const pendingCount = stop ? stop.online_unstopped_count + stop.scheduled_count : 0;
+  const isPending = pendingCount > 0 || stop?.offline_unstopped_count > 0;
+  const lines = (rollout?.ramps ?? []).map(({ labels, fraction, progress, ramp_seconds: seconds }) => {
+    const scope = Object.entries(labels).map((label) => label.join("=")).join(", ") || "the fleet";
+    return createElement("p", "", `The ramp of ${scope} to ${formatPercent(fraction)} over ${formatDuration(seconds)} is at ${formatPercent(progress)}.`);
+  });
+  if (isPending) {
+    const expectedCount = stop.stopped_count + pendingCount;
+    const bar = createElement("progress", "");
+    bar.setAttribute("value", expectedCount ? stop.stopped_count / expectedCount : 1);
+    const texts = [
+      `${formatCount(stop.stopped_count)} of ${formatCount(expectedCount)} online devices have stopped, ${formatDuration(Math.max(unixTime - stop.unix_time, 0))} after the command.`,
+      stop.scheduled_count && `The ramp has yet to reach ${formatCount(stop.scheduled_count)}.`,
+      stop.offline_unstopped_count && `Offline devices that may still act: ${formatCount(stop.offline_unstopped_count)}.`,
+    ];
+    lines.unshift(bar, createElement("p", "", texts.filter(Boolean).join(" ")));
+  }
+  getElement("stop-card").hidden = lines.length === 0;
+  updateChildren(getElement("stop-title"), new Text(isPending ? "Stop in progress" : "Ramp in progress"));
+  updateChildren(getElement("stop"), ...lines);
+}
+
+function describeStablePolicy(policy) {
+  if (!policy) return "No version is promoted, so acting devices follow the newest.";
+  return [
+    `Stable: the weights of version ${formatCount(policy.source_version)}, on ${formatCount(policy.stable_count)} devices.`,
+    `Canary of ${formatPercent(policy.canary_fraction)}: the newest version, on ${formatCount(policy.canary_count)}.`,
+    policy.switching_count && `Downloading the stable policy: ${formatCount(policy.switching_count)}.`,
+    policy.unreported_count && `No request since the change: ${formatCount(policy.unreported_count)}.`,
+    policy.unsupported_count && `On the newest version, because their firmware cannot hold a policy: ${formatCount(policy.unsupported_count)}.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
+}
+
 function drawActivities({ rollout }) {
-  const createRow = (key, title, { activity_counts: counts, acting_count: actingCount }) => [
+  updateChildren(getElement("stable-policy"), new Text(rollout ? describeStablePolicy(rollout.stable_policy) : ""));
+  const createRow = (key, title, counts) => [
     key,
     title,
-    ...[actingCount, ...Object.keys(ACTIVITY_HEADINGS).map((name) => countActivities(counts, name))].map(formatCount),
+    ...[countPermitted(counts), ...Object.keys(ACTIVITY_HEADINGS).map((name) => countActivities(getCurrentActivities(counts), name))].map(formatCount),
   ];
   const labelRows = (rollout?.labels ?? [])
     .map((label) => [label, Boolean(describeLabelRefusals(label))])
     .sort(([, first], [, second]) => second - first)
     .map(([label, isRefusing]) => createRow(`${label.key}=${label.value}`, createLabel(label, isRefusing ? "red" : ""), label));
-  const rows = rollout?.device_count ? [createRow("", "All devices", rollout), ...labelRows] : [];
+  const rows = rollout?.device_count || rollout?.unstopped_count ? [createRow("", "All devices", rollout), ...labelRows] : [];
   drawTable(getElement("activities"), ["Group", "May act", ...Object.values(ACTIVITY_HEADINGS)], rows, "No device is reported");
   const releaseRows = Object.entries(rollout?.release_counts ?? {}).map(([release, count]) => [release, release, formatCount(count)]);
   drawTable(getElement("releases"), ["Release", "Devices"], releaseRows, "No device is reported");
@@ -236,6 +284,7 @@ export function drawSuspects(suspects) {
   ].filter(([, , count]) => count);
   const lines = groups.map(([title, devices, count]) => createElement("p", "", `${title}: ${formatDevices(devices, count)}`));
   updateChildren(getElement("device-faults"), ...lines);
+  getElement("device-faults-card").hidden = lines.length === 0;
   if (!suspects) return drawPlaceholder(container, "No replica has supplied the list");
   const rows = listOpenSuspects(suspects).map((agent) => [
     agent.name,
@@ -301,6 +350,6 @@ function drawTraffic() {
 }
 
 export function drawPanels(dashboard) {
-  const panels = [drawFigures, drawReturns, drawReplicas, drawActivities, drawOutcomes, drawVersions, drawEvents, drawLabels, drawRequests, drawTraffic];
+  const panels = [drawFigures, drawStop, drawReturns, drawReplicas, drawActivities, drawOutcomes, drawVersions, drawEvents, drawLabels, drawRequests, drawTraffic];
   for (const drawPanel of panels) drawPanel(dashboard);
 }

@@ -1,9 +1,8 @@
 """The latest changes to training, such as rollbacks and job updates, read from the log on demand."""
 
 from collections import Counter
-from itertools import takewhile
 
-from fleetgrad.coordinator.entries import Enrolment, Entry, Rollback
+from fleetgrad.coordinator.entries import Enrolment, Entry, FirmwareRecord, JobPart, Rollback, decode_entry
 from fleetgrad.coordinator.pauses import AUTOMATIC_ROLLBACK_PREFIX
 from fleetgrad.server.admin.documents import TrainingEvent
 from fleetgrad.server.admin.queries.log_queries import describe_entry, is_audited
@@ -11,6 +10,8 @@ from fleetgrad.storage.archive import Archive
 
 MAX_EVENTS_PER_ACTION = 10
 """By action, so that many revocations do not hide a rollback."""
+_MAX_READS_PER_TYPE = 500
+_OMITTED_TYPES = (Enrolment, FirmwareRecord, JobPart)
 
 
 def _create_event(archive: Archive, entry: Entry) -> TrainingEvent:
@@ -34,12 +35,14 @@ class EventHistory:
 
     def update_events(self, archive: Archive) -> list[TrainingEvent]:
         """Return the events, newest first."""
-        entries = takewhile(lambda e: e.index > self._head_index, archive.entries.iterate_admin_entries())
-        new_events = [
-            _create_event(archive, entry)
-            for entry in entries
-            if is_audited(entry.body) and not isinstance(entry.body, Enrolment)
-        ]
+        new_events, read_counts = [], Counter[str]()
+        for record in reversed(archive.entries.admin_index.list_records(self._head_index, archive.state)):
+            read_counts[record.body_tag] += 1
+            if read_counts[record.body_tag] <= _MAX_READS_PER_TYPE and not record.has_body_type(
+                _OMITTED_TYPES
+            ):
+                entry = decode_entry(archive.entries.read_admin_entry(record))
+                new_events += [_create_event(archive, entry)] if is_audited(entry.body) else []
         counts, events = Counter[tuple[str, bool]](), []
         for event in new_events + self._events:
             counts[event.action, event.is_automatic] += 1

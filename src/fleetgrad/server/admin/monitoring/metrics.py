@@ -9,7 +9,7 @@ from prometheus_client.registry import Collector
 from fleetgrad.coordinator.pauses import get_pause_reason
 from fleetgrad.coordinator.state import State
 from fleetgrad.protocol.messages import DeviceActivity
-from fleetgrad.server.admin.documents import DeviceCounts, RolloutSummary
+from fleetgrad.server.admin.documents import DeviceCounts, RepositoryStatus, RolloutSummary
 from fleetgrad.server.admin.monitoring.round_statistics import StatisticsSnapshot
 from fleetgrad.server.gateway.peer_api import GatewayStatus
 from fleetgrad.server.round_clock import get_round_wall_seconds
@@ -52,11 +52,14 @@ class ReplicaMetrics(Collector):
     rollout: RolloutSummary | None
     workers: list[GatewayStatus | None]
     replica_reports: dict[str, ReplicaReport | None]
+    repository: RepositoryStatus
     has_quorum: bool
     is_leader: bool
     has_job_problem: bool
     archive_lag_entries: int | None
     commit_age_seconds: float
+    round_trip_seconds: dict[str, float | None]
+    election_timeout_seconds: float
     round_overdue_seconds: float
     automatic_rollback_age_seconds: float | None
     enrolled_count: int
@@ -70,6 +73,7 @@ class ReplicaMetrics(Collector):
 
     def collect(self) -> Iterator[Metric]:
         yield from self._collect_replica()
+        yield from self._collect_repository()
         yield from self._collect_gateway()
         yield from self._collect_training()
         yield from self._collect_outcomes()
@@ -90,6 +94,14 @@ class ReplicaMetrics(Collector):
                 for name, report in self.replica_reports.items()
             ],
         )
+        yield _create_family(
+            GaugeMetricFamily,
+            "peer_round_trip_seconds",
+            "Network round trip to the named replica.",
+            ["peer"],
+            [([name], seconds) for name, seconds in self.round_trip_seconds.items() if seconds is not None],
+        )
+        yield _create_gauge("election_timeout_seconds", "Configured for etcd.", self.election_timeout_seconds)
         yield _create_gauge("is_leader", "1 if this replica's learner is elected.", self.is_leader)
         yield _create_gauge(
             "job_mismatch", "1 if this replica cannot reproduce the committed job.", self.has_job_problem
@@ -115,6 +127,23 @@ class ReplicaMetrics(Collector):
                 ["replica"],
                 [([name], value) for name, value in values.items() if value is not None],
             )
+
+    def _collect_repository(self) -> Iterator[Metric]:
+        status = self.repository
+        yield _create_gauge(
+            "repository_available", "1 if an archiver uploads the log.", status.state == "available"
+        )
+        yield _create_gauge(
+            "repository_lag_entries", "Committed entries that the repository lacks.", status.lag_entries
+        )
+        yield _create_gauge(
+            "repository_contact_age_seconds",
+            "Time since the last successful upload.",
+            status.contact_age_seconds,
+        )
+        yield _create_gauge(
+            "fenced", "1 if another cluster has taken over the repository.", status.state == "fenced"
+        )
 
     def _collect_gateway(self) -> Iterator[Metric]:
         workers = {str(index): worker for index, worker in enumerate(self.workers) if worker}
@@ -235,9 +264,26 @@ class ReplicaMetrics(Collector):
             steps[-1].coalition_fraction if steps else None,
         )
         yield _create_gauge(
+            "simulator_correction",
+            "0 if the latest step follows the simulator, and 1 if a majority of the fleet overrules it.",
+            steps[-1].simulator_correction if steps else None,
+        )
+        yield _create_gauge(
             "loss_bound",
             "97.5% upper bound on the simulated loss against the trusted version, relative to its return.",
             steps[-1].loss_bound if steps else None,
+        )
+        yield _create_gauge(
+            "range_error",
+            "Distance of the calibrated simulator from its declared ranges, in deviations of those.",
+            steps[-1].range_error if steps else None,
+        )
+        yield _create_family(
+            GaugeMetricFamily,
+            "range_off",
+            "1 for each of the simulator's ranges that is off.",
+            ["range"],
+            [([name], 1) for step in steps[-1:] for name in step.off_ranges],
         )
         yield _create_gauge(
             "separability",

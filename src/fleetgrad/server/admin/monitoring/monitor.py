@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import hashlib
 import hmac
 import math
 import shutil
@@ -17,30 +16,29 @@ from prometheus_client import generate_latest
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS
 from fleetgrad.server.admin.documents import ClusterStatus, Dashboard, RolloutSummary, TrainingEvent
-from fleetgrad.server.admin.monitoring.device_reports import DeviceReports
+from fleetgrad.server.admin.monitoring.commit_age import compute_commit_age_seconds
 from fleetgrad.server.admin.monitoring.events import EventHistory
-from fleetgrad.server.admin.monitoring.lease_bounds import LeaseBounds, PermissionHistory
 from fleetgrad.server.admin.monitoring.metrics import ReplicaMetrics
 from fleetgrad.server.admin.monitoring.returns import ReturnEvaluator
-from fleetgrad.server.admin.monitoring.rollout_summary import RolloutCensus
-from fleetgrad.server.admin.monitoring.round_statistics import RoundStatistics, StatisticsSnapshot
+from fleetgrad.server.admin.monitoring.rollout_census import RolloutCensus
+from fleetgrad.server.admin.monitoring.round_statistics import (
+    MAX_SCANNED_DEVICE_COUNT,
+    RoundStatistics,
+    StatisticsSnapshot,
+)
 from fleetgrad.server.admin.monitoring.status import StatusCollector, summarize_workers
 from fleetgrad.server.admin.queries.device_queries import count_devices
-from fleetgrad.server.admin.queries.log_queries import get_commit_unix_time
 from fleetgrad.server.admin.queries.reader import ArchiveReader
+from fleetgrad.server.devices.service import DeviceService
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.server.supervisor.reports import read_job_problem
+from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
 
 _CACHE_SECONDS = 0.5
 """The public endpoints need no credentials, so their callers must not decide how often work is done."""
-_CENSUS_TIMEOUT_SECONDS = 1.0
 _METRICS_CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
-
-
-def derive_metrics_token(server_private_key: bytes) -> str:
-    return hashlib.blake2b(key=server_private_key, person=b"fleetgrad-metric", digest_size=16).hexdigest()
 
 
 class _CachedResponse:
@@ -73,31 +71,26 @@ class Monitor:
         reader: ArchiveReader,
         log: CommitLog,
         collector: StatusCollector,
-        reports: DeviceReports,
+        devices: DeviceService,
     ) -> None:
         self._config = config
         self._follower = follower
         self._reader = reader
         self._log = log
-        self._collector = collector
+        self.collector = collector
         self._evaluator = ReturnEvaluator(config.archive_path)
         self._statistics = RoundStatistics(follower.state.round_index)
         self._statistics_lock = asyncio.Lock()
-        self._reports = reports
-        self._census = RolloutCensus(reports)
-        self._census_task: asyncio.Task[None] | None = None
-        self._rollout: RolloutSummary | None = None
+        self._census = RolloutCensus(devices)
         self._events = EventHistory()
         self._events_lock = asyncio.Lock()
-        self._permissions = PermissionHistory()
-        self._permissions_lock = asyncio.Lock()
         self._backup_time = -math.inf
 
     def record_backup(self) -> None:
         self._backup_time = time.monotonic()
 
-    def list_public_routes(self, metrics_token: str) -> list[web.RouteDef]:
-        """Labels are the operator's own data, so only a scrape with `metrics_token` gets them."""
+    def list_public_routes(self, get_metrics_token: Callable[[], str]) -> list[web.RouteDef]:
+        """Labels are the operator's own data, so only a scrape with the metrics token gets them."""
         anonymous_metrics, labelled_metrics = (
             _CachedResponse(partial(self._render_metrics, includes_labels), _METRICS_CONTENT_TYPE)
             for includes_labels in (False, True)
@@ -107,7 +100,7 @@ class Monitor:
             scheme, _, token = request.headers.get("Authorization", "").partition(" ")
             if scheme.lower() != "bearer":
                 return await anonymous_metrics.serve_request(request)
-            if not (token.isascii() and hmac.compare_digest(token, metrics_token)):
+            if not (token and token.isascii() and hmac.compare_digest(token, get_metrics_token())):
                 raise web.HTTPUnauthorized(
                     headers={"WWW-Authenticate": "Bearer"},
                     text="the bearer token is not that of `fleetgrad cluster metrics-token`\n",
@@ -120,51 +113,49 @@ class Monitor:
             web.get("/metrics", serve_metrics),
         ]
 
+    async def _compute_commit_age_seconds(self) -> float:
+        return await self._reader.run_query(compute_commit_age_seconds, self._follower.version_time)
+
     async def collect_status(self, has_quorum: bool) -> ClusterStatus:
-        return await self._collector.collect_status(self._follower.state, has_quorum)
+        commit_age_seconds = await self._compute_commit_age_seconds()
+        return await self.collector.collect_status(self._follower.state, has_quorum, commit_age_seconds)
 
     async def fetch_entries(self, replica_name: str, first_index: int) -> list[bytes]:
-        return await self._collector.fetch_entries(replica_name, first_index)
+        return await self.collector.fetch_entries(replica_name, first_index)
 
     def _get_overdue_seconds(self) -> float:
+        if self._follower.state.fence_reason:
+            return 0.0
         wait_seconds = ROW_WAIT_ROUNDS * get_round_wall_seconds(self._follower.state)
         return max(time.monotonic() - self._follower.clock.close_time - wait_seconds, 0.0)
 
-    async def _update_statistics(self) -> StatisticsSnapshot:
-        async with self._statistics_lock:
-            return await self._reader.run_query(self._statistics.update_snapshot)
+    async def _update_statistics(self) -> tuple[StatisticsSnapshot, RolloutSummary | None]:
+        """A large fleet's label counts are those of the last summary, so no scrape reads every device."""
+
+        async def update_rounds() -> StatisticsSnapshot:
+            is_large = await self._reader.run_query(Archive.count_enrolled_agents) > MAX_SCANNED_DEVICE_COUNT
+            async with self._statistics_lock:
+                census = self._census.labels if is_large else None
+                return await self._reader.run_query(self._statistics.update_snapshot, census)
+
+        label_counts = self._census.labels.device_counts
+        statistics, rollout = await asyncio.gather(
+            update_rounds(), self._census.summarize_rollout(self._follower.state)
+        )
+        if label_counts != self._census.labels.device_counts:
+            statistics = await update_rounds()
+        return statistics, rollout
 
     async def _update_events(self) -> list[TrainingEvent]:
         async with self._events_lock:
             return await self._reader.run_query(self._events.update_events)
 
-    async def update_lease_bounds(self) -> LeaseBounds:
-        async with self._permissions_lock:
-            gaps, unix_time = self._reports.list_gaps(), self._reports.get_earliest_time()
-            own_time = self._reports.record_own_time()
-            return await self._reader.run_query(self._permissions.update_bounds, gaps, unix_time, own_time)
-
-    async def _update_census(self) -> None:
-        await self._reports.collect_reports()
-        bounds = await self.update_lease_bounds()
-        self._rollout = await self._reader.run_query(self._census.update_summary, bounds)
-
-    async def _summarize_rollout(self) -> RolloutSummary | None:
-        """Return the previous summary, if any, while a large fleet's census would make a scrape time out."""
-        if self._census_task is None or self._census_task.done():
-            self._census_task = asyncio.create_task(self._update_census())
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_CENSUS_TIMEOUT_SECONDS):
-                await asyncio.shield(self._census_task)
-        return self._rollout
-
     async def collect_dashboard(self, has_quorum: bool) -> Dashboard:
         self._evaluator.request_evaluation(includes_history=True)
-        status, traffic, statistics, rollout = await asyncio.gather(
+        status, traffic, (statistics, rollout) = await asyncio.gather(
             self.collect_status(has_quorum),
-            self._collector.collect_traffic(),
+            self.collector.collect_traffic(),
             self._update_statistics(),
-            self._summarize_rollout(),
         )
         state = self._follower.state
         return Dashboard(
@@ -183,7 +174,7 @@ class Monitor:
         )
 
     async def _check_readiness(self) -> tuple[int, bytes]:
-        state = summarize_workers(await self._collector.fetch_workers(self._config.address))
+        state = summarize_workers(await self.collector.fetch_workers(self._config.address))
         return 200 if state == "serving" else 503, f"{state}\n".encode()
 
     async def _render_metrics(self, includes_labels: bool) -> tuple[int, bytes]:
@@ -191,13 +182,12 @@ class Monitor:
         head_index = None
         with contextlib.suppress(EtcdError):
             head_index = await self._log.confirm_head()
-        reports, workers, leader, statistics, rollout, commit_unix_time = await asyncio.gather(
-            self._collector.fetch_reports(),
-            self._collector.fetch_workers(self._config.address),
-            self._collector.fetch_leader_name(),
+        (reports, repository), workers, leader, (statistics, rollout), commit_age = await asyncio.gather(
+            asyncio.gather(self.collector.fetch_reports(), self.collector.repository.collect_status()),
+            self.collector.fetch_workers(self._config.address),
+            self.collector.fetch_leader_name(),
             self._update_statistics(),
-            self._summarize_rollout(),
-            self._reader.run_query(get_commit_unix_time),
+            self._compute_commit_age_seconds(),
         )
         device_counts = await self._reader.run_query(count_devices)
         rollback = next((event for event in await self._update_events() if event.is_automatic), None)
@@ -209,11 +199,14 @@ class Monitor:
             rollout=rollout if includes_labels or not rollout else replace(rollout, labels=[]),
             workers=workers,
             replica_reports=reports,
+            repository=repository,
             has_quorum=head_index is not None,
             is_leader=head_index is not None and leader == self._config.name,
             has_job_problem=bool(read_job_problem(self._config)),
             archive_lag_entries=None if head_index is None else max(head_index - state.head_index, 0),
-            commit_age_seconds=max(time.time() - commit_unix_time, 0.0),
+            commit_age_seconds=commit_age,
+            round_trip_seconds=self.collector.round_trip_seconds,
+            election_timeout_seconds=self._config.election_timeout_ms / 1000,
             round_overdue_seconds=self._get_overdue_seconds(),
             automatic_rollback_age_seconds=max(time.time() - rollback.unix_time, 0.0) if rollback else None,
             enrolled_count=device_counts[0],

@@ -1,6 +1,5 @@
 """The evaluated return of committed versions, on few episodes, for monitoring."""
 
-import bisect
 import logging
 import math
 import threading
@@ -26,20 +25,12 @@ _DUTY_CYCLE = 0.25
 logger = logging.getLogger(__name__)
 
 
-def _find_current_version(archive: Archive, entry_index: int) -> int:
-    """Return the latest version as of `entry_index`. Versions and their entry indexes rise together."""
-    find_entry, versions = archive.entries.find_latest_version_entry, range(archive.state.version + 1)
-    step = find_entry(bisect.bisect_right(versions, entry_index, key=lambda v: find_entry(v).index) - 1).step
-    return step.version if step else 0
-
-
 def sample_versions(archive: Archive) -> list[tuple[float, int]]:
-    """Return (unix_time, version) over the whole log. The stride is a power of two, so samples recur."""
-    stride = 2 ** math.ceil(math.log2(max(archive.head_index / MAX_POINT_COUNT, 1)))
-    return [
-        (archive.entries.read_entry(index).unix_time, _find_current_version(archive, index))
-        for index in [*range(1, archive.head_index, stride), archive.head_index]
-    ]
+    """Return (unix_time, version) over the retained log. The stride is a power of two, so samples recur."""
+    first_index, head_index = archive.first_index, archive.head_index
+    stride = 2 ** math.ceil(math.log2(max((head_index - first_index + 1) / MAX_POINT_COUNT, 1)))
+    indexes = [*range(first_index + (1 - first_index) % stride, head_index, stride), head_index]
+    return [(archive.entries.read_entry(i).unix_time, archive.entries.find_version_at(i)) for i in indexes]
 
 
 @cache

@@ -2,11 +2,14 @@
 
 import time
 from collections import Counter, deque
+from collections.abc import Callable, Mapping
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
+from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.diagnosis import RowRefusal, decode_diagnosis
 from fleetgrad.coordinator.entries import Entry, Round
 from fleetgrad.coordinator.manifest import decode_manifest_table
@@ -19,6 +22,8 @@ RECENT_ROUND_COUNT = 120
 MIN_DEVICES_PER_LABEL = 5
 """A rarer label, such as a serial number, would identify single devices in the metrics."""
 MAX_REPORTED_LABEL_COUNT = 100
+MAX_SCANNED_DEVICE_COUNT = 50_000
+"""The labels of a larger fleet are counted in the device table."""
 _MAX_RECORDS_PER_UPDATE = 200_000
 _CENSUS_DUTY_CYCLE = 0.02
 
@@ -32,6 +37,25 @@ class StatisticsSnapshot(NamedTuple):
     """Over `rounds`, without revoked devices."""
     outcome_totals: Counter[str]
     label_outcome_totals: LabelOutcomes
+
+
+class LabelCensus(NamedTuple):
+    """The labels that monitoring reports. Revoked devices are not counted."""
+
+    device_counts: dict[Label, int]
+    count_labels: Callable[[IntArray], Mapping[Label, int]]
+    """Among the devices with the given agent indexes."""
+
+
+EMPTY_CENSUS = LabelCensus({}, lambda _: {})
+
+
+def _count_archived_labels(archive: Archive, agent_indexes: IntArray) -> Counter[Label]:
+    agents, counts = archive.agents.find_agents("agent_index", agent_indexes.tolist()), Counter[Label]()
+    label_sets = Counter(agents[i].labels_json for i in agent_indexes.tolist() if not agents[i].is_revoked)
+    for labels_json, count in label_sets.items():
+        counts.update(dict.fromkeys(msgspec.json.decode(labels_json).items(), count))
+    return counts
 
 
 def count_common_labels(archive: Archive) -> dict[Label, int]:
@@ -72,7 +96,9 @@ class RoundStatistics:
         self._census_entry_count = admin_entry_count
         self._next_census_time = start_time + (time.monotonic() - start_time) / _CENSUS_DUTY_CYCLE
 
-    def _summarize_round(self, archive: Archive, entry: Entry) -> tuple[RoundSummary, LabelOutcomes]:
+    def _summarize_round(
+        self, archive: Archive, entry: Entry, census: LabelCensus
+    ) -> tuple[RoundSummary, LabelOutcomes]:
         body = entry.body
         assert isinstance(body, Round)
         table = decode_manifest_table(body.manifest)
@@ -87,14 +113,12 @@ class RoundStatistics:
         if is_quarantined.any():
             outcome_counts["quarantined"], table = int(is_quarantined.sum()), table[~is_quarantined]
         for code in np.unique(table["code"]).tolist():
-            agent_indexes = table["agent_index"][table["code"] == code].tolist()
+            agent_indexes = table["agent_index"][table["code"] == code]
             outcome = format_outcome(code)
             outcome_counts[outcome] = len(agent_indexes)
-            agents = archive.agents.find_agents("agent_index", agent_indexes)
-            label_sets = Counter(agents[i].labels_json for i in agent_indexes if not agents[i].is_revoked)
-            for labels_json, count in label_sets.items():
-                for label in msgspec.json.decode(labels_json).items() & self._device_counts.keys():
-                    label_outcomes[label, outcome] += count
+            for label, count in census.count_labels(agent_indexes).items():
+                if label in census.device_counts:
+                    label_outcomes[label, outcome] = count
         version = body.step.version if body.step else None
         base_versions = table["base_version"][table["code"] == OutcomeCode.APPLIED].tolist()
         lags = sorted(version - 1 - base_version for base_version in base_versions) if version else []
@@ -109,19 +133,24 @@ class RoundStatistics:
             adversary_bound=body.adversary_bound,
             coalition_fraction=body.diagnostics.get("coalition_fraction", 0.0),
             loss_bound=body.diagnostics.get("loss_bound"),
+            simulator_correction=body.diagnostics.get("simulator_correction"),
             separability=body.diagnostics.get("separability"),
+            range_error=body.diagnostics.get("range_error"),
+            off_ranges=[key.partition(".")[2] for key in body.diagnostics if key.startswith("range_error.")],
         )
         return summary, label_outcomes
 
-    def _add_new_rounds(self, archive: Archive) -> None:
+    def _add_new_rounds(self, archive: Archive, census: LabelCensus) -> None:
         """After a long time without a call, only the newest rounds are added."""
         end_round = archive.state.round_index
         first_round = self._recent[-1][0].round_index + 1 if self._recent else 0
         new_rounds, record_count = [], 0
-        for round_index in reversed(range(max(first_round, end_round - RECENT_ROUND_COUNT), end_round)):
+        for round_index in reversed(
+            range(max(first_round, end_round - RECENT_ROUND_COUNT, archive.first_round), end_round)
+        ):
             if record_count < _MAX_RECORDS_PER_UPDATE:
                 new_rounds.append(
-                    self._summarize_round(archive, archive.entries.read_round_entry(round_index))
+                    self._summarize_round(archive, archive.entries.read_round_entry(round_index), census)
                 )
                 record_count += sum(new_rounds[-1][0].outcome_counts.values())
         if (
@@ -137,13 +166,19 @@ class RoundStatistics:
                 self._label_outcome_totals.update(label_outcomes)
         self._counted_round_count = end_round
 
-    def update_snapshot(self, archive: Archive) -> StatisticsSnapshot:
+    def update_snapshot(self, archive: Archive, census: LabelCensus | None = None) -> StatisticsSnapshot:
+        """Without `census`, the archive's devices are scanned for `count_common_labels`."""
         exclusions = (archive.agents.count_agents()[1], archive.state.quarantine_index)
         if exclusions != self._exclusions:  # Summarize the rounds again.
             self._exclusions, self._next_census_time = exclusions, 0.0
             self._recent.clear()
-        self._update_census(archive)
-        self._add_new_rounds(archive)
+        if census is None:
+            self._update_census(archive)
+            census = LabelCensus(self._device_counts, partial(_count_archived_labels, archive))
+        elif census.device_counts and not self._device_counts:
+            self._recent.clear()
+        self._device_counts = census.device_counts
+        self._add_new_rounds(archive, census)
         counts_by_label: dict[Label, Counter[str]] = {label: Counter() for label in self._device_counts}
         for _, label_outcomes in self._recent:
             for (label, outcome), count in label_outcomes.items():

@@ -9,9 +9,9 @@ from fleetgrad.coordinator.diagnosis import decode_diagnosis
 from fleetgrad.coordinator.entries import Round
 from fleetgrad.coordinator.manifest import ManifestRecord
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.changes.devices import compute_agent_ids
 from fleetgrad.server.admin.documents import DeviceRecord, OutcomeRecord
 from fleetgrad.server.admin.queries.log_queries import format_outcome, format_time
 from fleetgrad.storage.archive import Archive
@@ -41,9 +41,16 @@ def find_devices_by_id(archive: Archive, agent_ids: Iterable[int]) -> dict[int, 
     return {agent_id: _create_record(agent, quarantined) for agent_id, agent in agents.items()}
 
 
+def find_devices_by_index(archive: Archive, agent_indexes: list[int]) -> list[DeviceRecord]:
+    agents, quarantined = archive.agents.find_agents("agent_index", agent_indexes), archive.list_quarantined()
+    return [_create_record(agent, quarantined) for agent in sorted(agents.values())]
+
+
 def _find_devices(archive: Archive, names: list[str]) -> list[DeviceRecord]:
     name_set = set(names)
-    records = find_devices_by_id(archive, map(compute_agent_id, names)).values()
+    agent_ids = compute_agent_ids(names)
+    enrolled_ids = agent_ids[archive.agents.find_agent_indexes(agent_ids) > 0]
+    records = find_devices_by_id(archive, enrolled_ids.tolist()).values()
     return [record for record in records if record.name in name_set]
 
 
@@ -55,7 +62,10 @@ def get_devices(archive: Archive, names: list[str]) -> list[DeviceRecord]:
     return records
 
 
-def _list_devices(archive: Archive, query: api.ListDevices) -> list[DeviceRecord]:
+def list_devices(
+    archive: Archive, query: api.ListDevices, agent_indexes: list[int] | None = None
+) -> list[DeviceRecord]:
+    """If it is known, `agent_indexes` includes the whole page."""
     if len(query.labels) > api.MAX_LABEL_COUNT:
         raise InputError(f"{len(query.labels)} labels exceed the limit of {api.MAX_LABEL_COUNT}")
     quarantined = archive.list_quarantined()
@@ -64,7 +74,7 @@ def _list_devices(archive: Archive, query: api.ListDevices) -> list[DeviceRecord
         query.revoked_only,
         query.after_agent_index,
         query.max_count,
-        quarantined if query.quarantined_only else None,
+        quarantined if query.quarantined_only else agent_indexes,
     )
     return [_create_record(agent, quarantined) for agent in agents]
 
@@ -97,4 +107,4 @@ def list_outcomes(archive: Archive, name: str, max_count: int) -> list[OutcomeRe
 def query_devices(archive: Archive, query: api.DeviceQuery) -> list[DeviceRecord]:
     if isinstance(query, api.FindDevices):
         return _find_devices(archive, query.names)
-    return _list_devices(archive, query)
+    return list_devices(archive, query)

@@ -42,11 +42,6 @@ def _get_version_entry(archive: Archive, version: int) -> Entry:
     return entry
 
 
-def get_commit_unix_time(archive: Archive) -> float:
-    """Return when the latest version was committed."""
-    return _get_version_entry(archive, archive.state.version).unix_time
-
-
 def _get_policy(archive: Archive, version: int) -> documents.PolicyDocument:
     spec = archive.state.spec
     update = encode_update(archive.get_coefficients(version).blocks)
@@ -65,13 +60,12 @@ def _read_entry_page(archive: Archive, first_index: int, max_count: int) -> list
 
 
 def _read_rollout_entries(archive: Archive, max_index: int) -> list[bytes]:
-    kinds = (entries.Genesis, entries.Enrolment, entries.Revocation, entries.Rollout)
+    kinds = (entries.Genesis, entries.Enrolment, entries.Revocation, entries.Rollout, entries.Promotion)
     page, byte_count = [], 0
-    for entry in archive.entries.iterate_admin_entries():
-        if entry.index <= max_index and isinstance(entry.body, kinds):
-            page.append(entries.encode_entry(entry))
-            if (byte_count := byte_count + len(page[-1])) >= _MAX_PAGE_BYTES:
-                break
+    for entry in archive.entries.iterate_admin_entries(*kinds, max_index=max_index):
+        page.append(entries.encode_entry(entry))
+        if (byte_count := byte_count + len(page[-1])) >= _MAX_PAGE_BYTES:
+            break
     return page
 
 
@@ -81,10 +75,16 @@ def _summarize_version(archive: Archive, entry: Entry) -> documents.VersionSumma
     if isinstance(body, Round):
         origin = f"round {body.round_index}"
         counts.update(decode_manifest_table(body.manifest)["code"].tolist())
+    elif isinstance(body, entries.Restore):
+        origin = f"restore of {body.source_version}"
     elif isinstance(body, Rollback):
         origin = f"rollback to {body.source_version}"
     elif isinstance(body, entries.JobUpdate):
         origin = "job update"
+    elif isinstance(body, entries.Promotion):
+        origin = f"promotion of {body.policy.source_version}"
+    elif isinstance(body, entries.Resumption):
+        origin = "candidate after a promotion"
     return documents.VersionSummary(
         version=step.version if step else 0,
         time=format_time(entry.unix_time),
@@ -138,14 +138,27 @@ def _describe_devices(device_count: int, first_names: list[str]) -> str:
 
 
 def is_audited(body: entries.EntryBody) -> bool:
-    """The upload of a job, and a replica's migration of one, are no decision of an administrator."""
+    """A job's upload, and a replica's own migrations and records, are no operator's decision."""
     is_migration = isinstance(body, entries.JobUpdate) and body.is_migration and not body.changes
-    return not (isinstance(body, entries.JobPart) or is_migration)
+    is_migration |= isinstance(body, entries.RepositoryChange) and body.is_automatic
+    return not (
+        isinstance(body, entries.JobPart | entries.FormatUpgrade | entries.FirmwareRecord) or is_migration
+    )
 
 
 def _describe_agents(archive: Archive, agent_indexes: list[int]) -> str:
     names = _read_names(archive, agent_indexes[:_NAMES_PER_DESCRIPTION])
     return _describe_devices(len(agent_indexes), list(names.values()))
+
+
+def _describe_key_change(change: entries.KeyChange) -> str:
+    keys = change.keys
+    return {
+        entries.KeyAction.ROOT: f"root_public_key={keys.root_public_key.hex()}",
+        entries.KeyAction.PROPOSAL: f"propose the server key of generation={keys.max_generation}",
+        entries.KeyAction.REPLACEMENT: f"replace the server key by generation={keys.current.generation}",
+        entries.KeyAction.METRICS_TOKEN: "replace the metrics token",
+    }[change.action]
 
 
 def describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
@@ -161,23 +174,53 @@ def describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
             details = [_describe_agents(archive, indexes), reason]
         case entries.OperatorPause(reason=reason, rollback_plan=plan):
             action, details = "pause" if reason else "resume", [reason or ("automatic" if plan else "")]
+        case entries.Restore(source_version=source_version, step=step, kind=kind):
+            action, details = "restore", [f"version {source_version} as version {step.version}", kind]
         case entries.Rollback(source_version=source_version, step=step, reason=reason):
             action, details = "rollback", [f"version {source_version} as version {step.version}", reason]
+        case entries.Promotion(policy=policy, reason=reason):
+            versions = f"version {policy.source_version} as version {policy.version}"
+            action, details = "promote", [versions, f"canary_fraction={policy.canary_fraction}", reason]
+        case entries.Resumption(step=step):
+            action, details = "continue", [f"the candidate as version {step.version}"]
         case entries.Reconfiguration(config=config, assigned_names=names, reason=reason):
-            values = msgspec.structs.asdict(config)
+            values = msgspec.to_builtins(config)
             assignments = [f"{name}={values.get(name)}" for name in names or values]
             action, details = "configure", [*assignments, reason]
         case entries.Rollout(fraction=fraction, reason=reason) as rollout:
             texts = [
                 f"{format_labels(share.labels)}: {share.fraction}" for share in list_current_shares(rollout)
             ]
-            action, details = "rollout", [f"fraction={fraction}", *texts, reason]
+            texts += [
+                f"ramp_seconds={ramp.seconds:g} at {ramp.progress:.0%}"
+                for ramp in rollout.ramps
+                if ramp.progress < 1
+            ]
+            action, details = (
+                "ramp" if rollout.is_ramp_step else "rollout",
+                [f"fraction={fraction}", *texts, reason],
+            )
         case entries.JobUpdate(changes=changes, reason=reason):
             action, details = "update", [*changes, reason]
+        case entries.RepositoryChange(repository=repository):
+            action, details = "repository", [repository.url]
+        case entries.MembershipChange(membership=membership):
+            action, details = "membership", [f"{r.address.name}: {r.phase}" for r in membership.records]
+        case entries.OperatorChange(name=name, operators=(*_, operator), reason=reason):
+            action = "revoke-operator" if operator.is_revoked else "add-operator"
+            details = [name, f"role={operator.role}", reason]
+        case entries.KeyChange() as change:
+            action, details = "keys", [_describe_key_change(change)]
+        case entries.Fenced(reason=reason):
+            action, details = "fence", [reason]
         case _:
             action, details = "create", [f"{archive.state.spec.parameter_count} parameters"]
     return documents.AdminEntry(
-        entry.index, format_time(entry.unix_time), action, "; ".join(filter(None, details))
+        entry.index,
+        format_time(entry.unix_time),
+        action,
+        "; ".join(filter(None, details)),
+        entry.operator or None,
     )
 
 
@@ -188,6 +231,10 @@ def answer_log_query(archive: Archive, query: api.LogQuery) -> object:
     match query:
         case api.GetHeadIndex():
             return archive.head_index
+        case api.GetFirstIndex():
+            return archive.first_index
+        case api.GetRepository():
+            return archive.state.repository
         case api.GetJob():
             return read_job(archive).config, archive.state.spec
         case api.GetRollout():
@@ -204,9 +251,6 @@ def answer_log_query(archive: Archive, query: api.LogQuery) -> object:
             return _get_version(archive, resolve_version(query.version))
         case api.ListAdminEntries():
             max_index = archive.head_index if query.max_index is None else query.max_index
-            admin_entries = (
-                e
-                for e in archive.entries.iterate_admin_entries()
-                if e.index <= max_index and is_audited(e.body)
-            )
+            admin_entries = archive.entries.iterate_admin_entries(max_index=max_index)
+            admin_entries = (entry for entry in admin_entries if is_audited(entry.body))
             return [describe_entry(archive, entry) for entry in islice(admin_entries, query.max_count)]

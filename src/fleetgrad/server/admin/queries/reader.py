@@ -8,6 +8,7 @@ from pathlib import Path
 from typing import Concatenate, ParamSpec, TypeVar
 
 from fleetgrad.storage.archive import Archive, open_replica_archive
+from fleetgrad.storage.history import HistorySource
 
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
@@ -18,7 +19,8 @@ _THREAD_COUNT = 4
 class ArchiveReader:
     """Gives each query a thread, a connection and one snapshot of the archive."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, history: HistorySource | None = None) -> None:
+        self._history = history
         self._path = path
         self._executor = ThreadPoolExecutor(_THREAD_COUNT, "reader")
         self._thread_state = threading.local()
@@ -31,7 +33,7 @@ class ArchiveReader:
     ) -> Result:
         def run_in_snapshot() -> Result:
             if not hasattr(self._thread_state, "archive"):
-                self._thread_state.archive = open_replica_archive(self._path, page_cache_mib=1)
+                self._thread_state.archive = open_replica_archive(self._path, 1, self._history)
             archive: Archive = self._thread_state.archive
             with archive.connection:
                 archive.connection.execute("BEGIN")

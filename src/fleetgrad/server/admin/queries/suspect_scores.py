@@ -5,7 +5,7 @@ are fitted to the bulk of the fleet. The bulk may be hostile, and an attack's vi
 a distance from the bulk makes a suspect only if the device also fits the learner's simulator worse than the
 bulk does. An honest minority opposes the simulator's mean too, so opposition must come with evidence that
 an attack cannot impose on a device. Other devices are ranked by the distance that the simulator does not
-explain. journal/suspects.md has the measurements.
+explain. journal/decisions/suspects.md has the measurements.
 """
 
 from typing import NamedTuple
@@ -20,6 +20,7 @@ from fleetgrad.coordinator.row_statistics import (
     SIMULATOR_AGREEMENT_INDEX,
     STATISTIC_NAMES,
 )
+from fleetgrad.server.devices.columns import iterate_chunks
 
 SUSPECT_SCORE = 4.0
 
@@ -32,6 +33,8 @@ _LAG_ITERATION_COUNT = 2
 _PRIOR_ROW_COUNT = 20
 """Shrinks the offset of a lag that few rows have towards zero."""
 _MAX_FITTED_ROW_COUNT = 100_000
+_MAX_FITTED_DEVICE_COUNT = 200_000
+"""The bulk of a larger fleet is fitted to a sample. Every device is compared with it."""
 _SIMULATOR_WEIGHT = 3.0
 """The distance that one deviation in a simulator statistic confirms or explains."""
 _MISFIT_WEIGHTS = (0.6, 0.4)
@@ -65,45 +68,66 @@ class _Comparison(NamedTuple):
     """The distance over all statistics, as the normal deviation that is equally improbable."""
     deviations: FloatArray
     """The signed distance in each statistic, in standard deviations."""
-    is_bulk: BoolArray
+    bulk_indexes: IntArray
     """The devices to which the model is fitted."""
 
 
 def _sum_by_group(groups: IntArray, values: FloatArray, group_count: int) -> FloatArray:
-    return np.stack([np.bincount(groups, column, group_count) for column in values.T], axis=1)
+    """The result is column-major, in which operations on few columns are several times faster."""
+    return np.array([np.bincount(groups, column, group_count) for column in values.T], float).T
+
+
+def _number_devices(agent_indexes: IntArray) -> tuple[IntArray, IntArray]:
+    """Return what `np.unique` does with `return_inverse`, without a sort."""
+    numbers = np.zeros(agent_indexes.max(initial=0) + 1, np.int32)
+    numbers[agent_indexes] = 1
+    devices = np.flatnonzero(numbers.astype(bool))
+    numbers[devices] = np.arange(len(devices))
+    return devices, numbers[agent_indexes].astype(np.intp)
 
 
 def _compare_devices(agent_indexes: IntArray, statistics: FloatArray, excluded: IntArray) -> _Comparison:
     """The bulk is the closest three quarters, so that a fifth of adversaries cannot widen it."""
-    all_counts = np.bincount(agent_indexes)
-    devices, groups = np.flatnonzero(all_counts), (np.cumsum(all_counts > 0) - 1)[agent_indexes]
+    devices, groups = _number_devices(agent_indexes)
     if len(devices) == 0:
-        return _Comparison(devices, np.empty(0), statistics, np.empty(0, bool))
-    is_included = ~np.isin(devices, excluded)
-    is_included |= not is_included.any()
-    counts, width = all_counts[devices, None], statistics.shape[1]
-    means = _sum_by_group(groups, statistics, len(devices)) / counts
-    residuals = statistics - means.astype(np.float32)[groups]
+        return _Comparison(devices, np.empty(0), statistics, devices)
+    all_counts, width = np.bincount(groups)[:, None], statistics.shape[1]
+    all_means = _sum_by_group(groups, statistics, len(devices)) / all_counts
+    repeated_rows = np.flatnonzero(all_counts[groups, 0] > 1)
+    residuals = statistics[repeated_rows] - all_means[groups[repeated_rows]].astype(np.float32)
     # The added terms give the statistics' own unit variance while no device has a second row.
     within = (residuals.T @ residuals + np.eye(width)) / (len(groups) - len(devices) + 1)
-    offsets = means - np.median(means[is_included], axis=0)
-    deviations = offsets / np.sqrt(_INITIAL_BETWEEN_VARIANCE + 1 / counts)
+    sample = slice(None, None, 1 + len(devices) // _MAX_FITTED_DEVICE_COUNT)
+    means, counts = np.asfortranarray(all_means[sample]), all_counts[sample]
+    is_included = ~np.isin(devices[sample], excluded)
+    is_included |= not is_included.any()
+    deviations = (means - np.median(means[is_included], axis=0)) / np.sqrt(
+        _INITIAL_BETWEEN_VARIANCE + 1 / counts
+    )
     for _ in range(_ITERATION_COUNT):
         distances = np.abs(deviations).max(axis=1)
         is_bulk = is_included & (distances <= np.quantile(distances[is_included], _BULK_FRACTION))
         weights = counts[:, 0] * is_bulk
-        offsets = means - weights @ means / weights.sum()
+        offsets = means - (center := weights @ means / weights.sum())
         between = ((offsets.T * weights) @ offsets - within * is_bulk.sum()) / weights.sum()
-        variances = np.maximum(between.diagonal(), _MIN_BETWEEN_VARIANCE) + within.diagonal() / counts
-        deviations = offsets / np.sqrt(variances)
+        between_variances = np.maximum(between.diagonal(), _MIN_BETWEEN_VARIANCE)
+        deviations = offsets / np.sqrt(between_variances[:, None] + within.diagonal()[:, None] / counts.T).T
     ratios, axes = eigh(between, within)
-    squares = ((offsets @ axes) ** 2 / (np.maximum(ratios, _MIN_BETWEEN_VARIANCE) + 1 / counts)).sum(axis=1)
+    deviations, squares = np.empty_like(all_means), np.empty(len(devices))
+    for rows in iterate_chunks(0, len(devices)):
+        offsets, inverse_counts = (all_means[rows] - center).T, 1 / all_counts[rows].T
+        variances = between_variances[:, None] + within.diagonal()[:, None] * inverse_counts
+        deviations[rows] = (offsets / np.sqrt(variances)).T
+        variances = np.maximum(ratios, _MIN_BETWEEN_VARIANCE)[:, None] + inverse_counts
+        squares[rows] = ((axes.T @ offsets) ** 2 / variances).sum(axis=0)
     # The bulk understates the spread, so the median device sets the scale of a chi-squared variable. Its cube
     # root is close to normal (Wilson and Hilferty).
     root_variance = 2 / (9 * width)
     roots = np.cbrt(squares / width) / (1 - root_variance)
-    scores = (roots / max(np.median(roots[is_included]), 1) - 1) * (1 - root_variance) / root_variance**0.5
-    return _Comparison(devices, scores, deviations, is_bulk)
+    scores = (
+        (roots / max(np.median(roots[sample][is_included]), 1) - 1) * (1 - root_variance) / root_variance**0.5
+    )
+    return _Comparison(devices, scores, deviations, devices[sample][is_bulk])
 
 
 def _fit_lag_offsets(
@@ -120,7 +144,7 @@ def _fit_lag_offsets(
     offsets = np.zeros((bin_count, statistics.shape[1]), np.float32)
     for _ in range(_LAG_ITERATION_COUNT):
         result = _compare_devices(agent_indexes, statistics - offsets[lag_bins], excluded)
-        is_bulk = np.isin(agent_indexes, result.agent_indexes[result.is_bulk])
+        is_bulk = np.isin(agent_indexes, result.bulk_indexes)
         sums = _sum_by_group(lag_bins[is_bulk], statistics[is_bulk], bin_count)
         offsets[:] = sums / (np.bincount(lag_bins, is_bulk, bin_count)[:, None] + _PRIOR_ROW_COUNT)
     return offsets
@@ -132,8 +156,8 @@ def _score_negation(agent_indexes: IntArray, agreements: FloatArray) -> FloatArr
     The spread is that of the absolute means, which no share of negated devices changes. Unless the fleet has
     separate groups on both sides of zero, the limit at their median keeps every score below about 2.3.
     """
-    counts = np.bincount(agent_indexes)
-    sums, counts = np.bincount(agent_indexes, agreements)[counts > 0], counts[counts > 0]
+    groups = _number_devices(agent_indexes)[1]
+    sums, counts = np.bincount(groups, agreements), np.bincount(groups)
     means = sums / counts
     within = (np.square(agreements, dtype=float).sum() - sums @ means + 1) / (counts.sum() - len(counts) + 1)
     means -= min(np.quantile(means, _REFERENCE_QUANTILE), 0)

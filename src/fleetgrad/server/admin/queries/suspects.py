@@ -14,9 +14,9 @@ from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.row_statistics import FLEET_STATISTIC_COUNT, STATISTIC_NAMES
 from fleetgrad.protocol.messages import DeviceFault, OutcomeCode
 from fleetgrad.server.admin import api, documents
-from fleetgrad.server.admin.monitoring.device_reports import ReportedFault
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.admin.queries.suspect_scores import SUSPECT_SCORE, score_devices
+from fleetgrad.server.devices.queries import ReportedFault
 from fleetgrad.storage.archive import Archive
 
 _MAX_RECORD_COUNT = 2_000_000
@@ -67,26 +67,27 @@ def _read_records(body: Round) -> _Records:
     return records
 
 
-def _read_newest_rounds(archive: Archive, hours: float) -> list[_Records]:
-    """Return the records of each round, newest first."""
+def _read_newest_rounds(archive: Archive, hours: float) -> tuple[list[_Records], bool]:
+    """Return the records of each round, newest first, and whether any round was sampled."""
     state = archive.state
     max_round_count = min(math.ceil(hours * 3600 / state.config.round_seconds), _MAX_ROUND_COUNT)
-    rounds, record_count = [], 0
-    for round_index in islice(reversed(range(state.round_index)), max_round_count):
+    rounds, record_count, is_sampled = [], 0, False
+    for round_index in islice(reversed(range(archive.first_round, state.round_index)), max_round_count):
         body = archive.entries.read_round_entry(round_index).body
         assert isinstance(body, Round)
         rounds.append(_read_records(body))
         record_count += len(rounds[-1])
+        is_sampled |= body.sampling_rate < 1
         if record_count >= _MAX_RECORD_COUNT:
             break
-    return rounds
+    return rounds, is_sampled
 
 
 class _RecentTotals:
     """Totals over the newest rounds. Arrays are indexed by agent index."""
 
     def __init__(self, archive: Archive, hours: float, is_admitted: BoolArray) -> None:
-        rounds, size = _read_newest_rounds(archive, hours), len(is_admitted)
+        (rounds, self.is_sampled), size = _read_newest_rounds(archive, hours), len(is_admitted)
         self.round_count = len(rounds)
         records = np.concatenate([np.empty(0, _RECORD), *rounds])
         indexes, codes = records["agent_index"].astype(np.int64), records["code"]
@@ -127,8 +128,19 @@ class _RecentTotals:
         return evidence
 
 
+def _create_mask(size: int, agent_indexes: Sequence[int] | IntArray) -> BoolArray:
+    """The device table can be ahead of the archive, so an index may exceed `size`."""
+    mask, indexes = np.zeros(size, bool), np.asarray(agent_indexes, np.intp)
+    mask[indexes[indexes < size]] = True
+    return mask
+
+
 def _select_highest(values: FloatArray | IntArray, is_eligible: BoolArray, max_count: int) -> list[int]:
-    indexes = np.flatnonzero(is_eligible)
+    indexes = np.flatnonzero(is_eligible if max_count else [])
+    if max_count < len(indexes):  # sorting millions of devices would take a second
+        candidates = values[indexes]
+        min_value = np.partition(candidates, -max_count)[-max_count]
+        indexes = np.append(indexes[candidates > min_value], indexes[candidates == min_value][:max_count])
     return list(indexes[np.argsort(-values[indexes], kind="stable")[:max_count]].tolist())
 
 
@@ -142,23 +154,24 @@ def list_suspects(
     archive: Archive,
     query: api.ListSuspects,
     faults: Mapping[int, ReportedFault],
-    expired_indexes: Sequence[int] = (),
-    online_indexes: Sequence[int] = (),
+    expired_indexes: Sequence[int] | IntArray = (),
+    online_indexes: Sequence[int] | IntArray = (),
 ) -> documents.Suspects:
     """`faults` has the devices' own reports, by agent index. `expired_indexes` have not fetched for a lease.
 
     A device that reports its own fault, or that is mostly filtered, has at least `SUSPECT_SCORE`.
     """
-    agent_indexes, quarantined = np.arange(archive.agents.count_agents()[0] + 1), archive.list_quarantined()
-    is_enrolled = agent_indexes > 0
-    is_enrolled[[index for (index,) in archive.connection.execute("SELECT * FROM revocations")]] = False
-    is_admitted = is_enrolled & ~np.isin(agent_indexes, list(quarantined))
+    size, quarantined = archive.agents.count_agents()[0] + 1, archive.list_quarantined()
+    revoked = [index for (index,) in archive.connection.execute("SELECT * FROM revocations")]
+    is_enrolled = ~_create_mask(size, [0, *revoked])
+    is_admitted = is_enrolled & ~_create_mask(size, list(quarantined))
     history = _RecentTotals(archive, query.hours, is_admitted)
     scores = history.scores
     faults = {index: faults[index] for index in sorted(faults) if index < len(scores) and is_enrolled[index]}
     faulty = [index for index, fault in faults.items() if fault.reason != _HARM_REASON]
     harmed = [index for index, fault in faults.items() if fault.reason == _HARM_REASON]
-    is_faulty = history.filtered_counts >= np.maximum(history.submission_counts / 2, _MIN_FILTERED_COUNT)
+    is_faulty = history.filtered_counts >= _MIN_FILTERED_COUNT
+    is_faulty[is_faulty] = 2 * history.filtered_counts[is_faulty] >= history.submission_counts[is_faulty]
     is_faulty[faulty] = True
     scores[is_faulty] = np.maximum(scores[is_faulty], SUSPECT_SCORE)
     ranked = _select_highest(scores, is_admitted & np.isfinite(scores), query.max_count)
@@ -166,10 +179,11 @@ def list_suspects(
         scores, is_enrolled & ~is_admitted & np.isfinite(scores), query.max_count - len(ranked)
     )
     is_silent = is_enrolled & history.is_silent
-    if 0 < 2 * archive.state.active_count < is_enrolled.sum():  # In this fleet, it is normal to be offline.
-        is_silent &= np.isin(agent_indexes, [*expired_indexes, *online_indexes]) | (
-            history.submission_counts > 0
-        )
+    is_expired = _create_mask(size, expired_indexes)
+    if history.is_sampled:  # In this fleet, it is normal to have no submission.
+        is_silent &= is_expired
+    elif 0 < 2 * archive.state.active_count < is_enrolled.sum():  # In this one, it is normal to be offline.
+        is_silent &= is_expired | _create_mask(size, online_indexes) | (history.submission_counts > 0)
     silent = _select_highest(history.submission_counts, is_silent, query.max_count)
     listed_indexes = {*ranked, *silent, *faulty[: query.max_count], *harmed[: query.max_count]}
     records = archive.agents.find_agents("agent_index", list(listed_indexes))

@@ -1,0 +1,221 @@
+#include "daemon.h"
+
+#include "service.h"
+#include "system.h"
+#include "transport.h"
+
+#include <stdlib.h>
+#include <string.h>
+#include <sys/socket.h>
+#include <unistd.h>
+
+enum {
+    /* Exceeds the capacity of a default socket buffer, and bounds apply_queued_replies during a flood. */
+    MAX_QUEUED_DATAGRAM_COUNT = 4096,
+    /* For how long after its last command an on-demand daemon repeats an acknowledgement. */
+    MAX_IDLE_MILLISECONDS = 20000,
+    /* For how long it waits for a certificate. A provisioned address may have been retired. */
+    CERTIFICATE_WAIT_MILLISECONDS = 2000,
+    LOCK_RETRY_MILLISECONDS = 200,
+};
+
+static client_service service;
+static udp_transport transport;
+static int listener = -1;
+
+static void forward_diagnostic(bool is_error, const char *text) {
+    for (size_t index = 0; index < MAX_CONNECTION_COUNT; index++) {
+        message_channel *channel = &service.connections[index].channel;
+        /* Warnings must not accumulate for a command that does not read. */
+        if (channel->descriptor >= 0 && (is_error || channel->output.size <= 2 * service.store.policy_size)) {
+            queue_message(channel, is_error ? MESSAGE_ERROR : MESSAGE_WARNING, text, strlen(text));
+            flush_channel(channel);
+        }
+    }
+}
+
+static void apply_queued_replies(void) {
+    udp_datagram datagram;
+    for (size_t count = 0; count < MAX_QUEUED_DATAGRAM_COUNT && receive_datagram(&transport, &datagram);
+         count++) {
+        unsigned events = fg_client_handle_datagram(&service.client, datagram.data, datagram.size,
+                                                    get_monotonic_milliseconds());
+        if (events & FG_EVENT_REPLY)
+            transport.reply_family = datagram.family;
+        handle_events(&service, events);
+    }
+}
+
+static const replica_address *get_replicas(const fg_transmission *transmission) {
+    return transmission->is_for_provisioned_replica ? service.device->replicas : service.replicas;
+}
+
+/* Only a submission must be durable before it is sent. A failing disk must not delay a stop. */
+static void send_due_requests(void) {
+    fg_transmission transmission;
+    for (int64_t now = get_monotonic_milliseconds();
+         fg_client_handle_timer(&service.client, now, &transmission);)
+        if (save_service_state(&service) || transmission.operation != FG_OPERATION_SUBMISSION)
+            send_transmission(&transport, get_replicas(&transmission), &transmission);
+        else
+            fail_command(&service, service.submit.connection, UNSAVED_SUBMISSION_ERROR,
+                         service.store.directory);
+}
+
+/* Returns NULL if all are in use. */
+static command_connection *find_unused_connection(void) {
+    for (size_t index = 0; index < MAX_CONNECTION_COUNT; index++)
+        if (service.connections[index].channel.descriptor < 0)
+            return &service.connections[index];
+    return NULL;
+}
+
+static void add_connection(int descriptor) {
+    command_connection *connection = find_unused_connection();
+    memset(connection, 0, sizeof *connection);
+    open_channel(&connection->channel, descriptor);
+}
+
+/* Returns true if the command has not disconnected. */
+static bool read_messages(command_connection *connection) {
+    message_channel *channel = &connection->channel;
+    if (channel->descriptor < 0)
+        return false;
+    for (channel_message message; receive_message(channel, &message); free(message.body)) {
+        apply_queued_replies();
+        handle_message(&service, connection, &message);
+    }
+    if (channel->has_input_ended)
+        release_command(&service, connection);
+    return !channel->has_input_ended;
+}
+
+/* The last command of an on-demand daemon stays connected, so that it can wait for the daemon's exit. */
+static void flush_connections(bool should_close_ended) {
+    for (size_t index = 0; index < MAX_CONNECTION_COUNT; index++) {
+        message_channel *channel = &service.connections[index].channel;
+        flush_channel(channel);
+        if (channel->has_input_ended && should_close_ended)
+            close_channel(channel);
+    }
+}
+
+static void wait_for_event(int64_t deadline) {
+    struct pollfd descriptors[2 + ADDRESS_FAMILY_COUNT + MAX_CONNECTION_COUNT] = {
+        {.fd = get_signal_descriptor(), .events = POLLIN},
+        {.fd = find_unused_connection() ? listener : -1, .events = POLLIN}};
+    size_t count = 2;
+    for (size_t index = 0; index < ADDRESS_FAMILY_COUNT; index++)
+        descriptors[count++] = (struct pollfd){.fd = transport.sockets[index], .events = POLLIN};
+    for (size_t index = 0; index < MAX_CONNECTION_COUNT; index++)
+        descriptors[count++] = get_channel_events(&service.connections[index].channel);
+    int64_t timer = fg_client_get_timer(&service.client);
+    poll(descriptors, count, compute_poll_timeout(timer < deadline ? timer : deadline));
+}
+
+/* Returns true if a command is connected. */
+static bool run_iteration(void) {
+    apply_queued_replies();
+    bool has_command = false;
+    /* Accepted commands are read first, so that a killed one is released before its successor starts. */
+    for (int pass_index = 0; pass_index < 2; pass_index++)
+        for (size_t index = 0; index < MAX_CONNECTION_COUNT; index++)
+            if ((service.connections[index].status.handled_count == 0) == pass_index)
+                has_command |= read_messages(&service.connections[index]);
+    advance_commands(&service);
+    send_due_requests();
+    advance_commands(&service);
+    save_service_state(&service);
+    flush_connections(has_command || service.is_persistent || !find_unused_connection());
+    int descriptor = listener >= 0 && find_unused_connection() ? accept(listener, NULL, NULL) : -1;
+    if (descriptor >= 0)
+        add_connection(descriptor);
+    return has_command || descriptor >= 0;
+}
+
+static bool is_running(fg_operation operation) {
+    return fg_client_get_progress(&service.client, operation).phase == FG_PHASE_RUNNING;
+}
+
+static int64_t get_max_idle_milliseconds(void) {
+    if (is_running(FG_OPERATION_ACKNOWLEDGEMENT) || is_running(FG_OPERATION_ADDRESSES))
+        return MAX_IDLE_MILLISECONDS;
+    bool has_address_list = service.store.addresses->list.size > 0;
+    return has_address_list && is_running(FG_OPERATION_CERTIFICATE) ? CERTIFICATE_WAIT_MILLISECONDS : 0;
+}
+
+/* Returns why the daemon cannot continue, or NULL after a signal or the last command. */
+static const char *serve_commands(void) {
+    for (int64_t exit_time = INT64_MAX;; wait_for_event(exit_time)) {
+        if (!check_store_lock(&service.store)) {
+            apply_queued_replies();
+            return "the state directory was deleted or replaced";
+        }
+        bool is_terminated = get_pending_signal(), has_command = run_iteration();
+        if (service.is_outdated)
+            return "a command has used the state directory with another provisioning file or release";
+        int64_t now = get_monotonic_milliseconds();
+        if (has_command || service.is_persistent)
+            exit_time = INT64_MAX;
+        else if (now + get_max_idle_milliseconds() < exit_time)
+            exit_time = now + get_max_idle_milliseconds();
+        if (is_terminated || now >= exit_time)
+            return NULL;
+    }
+}
+
+static const char *run_daemon(uint32_t fetch_interval_seconds) {
+    state_store *store = &service.store;
+    init_transport(&transport);
+    init_service(&service, fetch_interval_seconds);
+    if (store->lock_descriptor >= 0 && (listener = listen_in_directory(store->directory)) < 0)
+        report_file_error("create a socket in", store->directory, service.is_persistent);
+    const char *failure = serve_commands();
+    command_connection *connections[] = {service.fetch_connection, service.submit.connection};
+    for (size_t index = 0; index < 2; index++)
+        if (failure && connections[index])
+            fail_command(&service, connections[index], "%s; it is safe to repeat the command", failure);
+    if (listener >= 0 && store->lock_descriptor >= 0)
+        delete_socket_file(store->directory);
+    for (size_t index = 0; index < MAX_CONNECTION_COUNT; index++)
+        if (service.connections[index].channel.descriptor >= 0)
+            queue_message(&service.connections[index].channel, MESSAGE_EXIT, NULL, 0);
+    flush_connections(false);
+    return failure;
+}
+
+static void init_daemon(const provisioning *device, bool is_persistent) {
+    service.device = device;
+    service.is_persistent = is_persistent;
+    for (size_t index = 0; index < MAX_CONNECTION_COUNT; index++)
+        service.connections[index].channel.descriptor = -1;
+    set_diagnostic_handler(forward_diagnostic);
+    defer_termination_signals();
+}
+
+void run_on_demand_daemon(const provisioning *device, const char *state_directory, int descriptor) {
+    init_daemon(device, false);
+    add_connection(descriptor);
+    if (!open_store(&service.store, state_directory, device))
+        _Exit(EXIT_STATE_LOCKED);
+    run_daemon(0);
+    _Exit(EXIT_SUCCESS);
+}
+
+void run_persistent_daemon(const provisioning *device, const char *state_directory,
+                           uint32_t fetch_interval_seconds) {
+    init_daemon(device, true);
+    for (bool is_first = true; !open_store(&service.store, state_directory, device); is_first = false) {
+        if (is_first)
+            report_warning("waiting for state_directory=%s, which another process uses", state_directory);
+        poll(NULL, 0, LOCK_RETRY_MILLISECONDS);
+        if (get_pending_signal())
+            return;
+    }
+    if (service.store.is_memory_only)
+        exit_with_error("the daemon needs to read and write state_directory=%s", state_directory);
+    const char *failure = run_daemon(fetch_interval_seconds);
+    set_diagnostic_handler(NULL);
+    if (failure)
+        exit_with_error("%s; start the daemon again", failure);
+}

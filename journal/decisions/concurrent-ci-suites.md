@@ -1,0 +1,36 @@
+# CI runs its suites concurrently, each on cores of its own
+
+## Problem
+
+`.ci/run` took 35 minutes: five suites in turn, with at most six workers on 32 cores. The goal is 15.
+
+## Design
+
+Each pytest worker that starts clusters gets a private network namespace, so fixed ports do not collide. Four groups run at once on
+disjoint cores: the campaigns on 12, recovery on 8, the cluster tests on etcd 3.5 on 6, and the unit tests on 6. The campaigns'
+fleets run faster than real time, so they keep four cores for each worker, although they use only 40% of them.
+
+| Run, one each | Whole | Campaigns | Recovery | etcd 3.5 | Unit |
+|---|---|---|---|---|---|
+| Before the new features | 1,013 s | 758 | 988 | 953 | 916, with the short suites |
+| With the repository and the stop counts | 916 s | 694 | 904 | 899 | 750, with the short suites |
+| With membership, retention and the poll; short suites after the campaigns | 1,033 s | 759 | 922 | 1,022 | 658 |
+| With keys, roles and the batched gateway | 1,357 s | 757 | 1,341 | 1,033 | 1,087 |
+
+The model schedules then took 1,990 s of the recovery suite's six workers, so they now follow the campaigns on those 12 cores. The next run took 1,095 s: 1,092 for that group, 1,051 for recovery, 987 for etcd 3.5 and 950 for the unit tests.
+
+The last three runs had failing tests, some of which waited for timeouts.
+
+## What limits it
+
+The two cluster groups are CPU-bound: a cluster starts 18 Python processes, and 260 tests run twice, once for each etcd.
+One etcd for everything would remove 4,300 CPU seconds, but conda-forge has only 3.4.16, and `make test` must not need root or apt.
+Sharing the campaigns' idle cores was not tried, because a starved campaign fails for reasons that are not the product's.
+
+## Wrong guesses
+
+Tests that pass on a developer's `PATH` can fail in CI: two fixtures that etcd 3.5 wrote cannot open in 3.4, so only the suite on 3.5 runs them.
+`test_lost_decision_is_not_answered_as_unknown_and_is_repaired` required a refusal, and once got a reply, whose outcome the log did not show.
+I guessed at a repair that ended first, and let the test accept the committed outcome once the repair had begun. That was wrong, and it failed again.
+The gateway caches 128 manifests, so it had answered correctly from memory, and the test passed only when the repair won the race. A probe showed that in 18 s.
+The test now keeps that manifest out of the cache, and also runs with the gateway as the first reader.

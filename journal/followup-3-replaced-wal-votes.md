@@ -1,14 +1,0 @@
-# followup-3: A write-ahead log that was replaced under a running etcd kept its vote
-
-Found by a model tester. Release 0.6.0 has it too. With one replica down, a follower's WAL was replaced by a fast copy, a stop was acknowledged, and the power failed.
-The stale disk then formed a quorum whose log lacked the stop, and no replica served (6 of 6 runs). The archives kept the entry.
-
-**Cause.** etcd wrote to the unlinked file, and the supervisor read the copy by name. The recorded position therefore matched the copy.
-
-**Fix.** If a segment's inode changes while etcd runs, the supervisor saves a defect and stops etcd. In the tester's script, the stop is now refused for lack of a quorum.
-
-**Still open.** A power cut within one poll of 0.5 s after the replacement is missed. Closing that gap needs the inode in the marker's file.
-`tests/known_issues/test_replaced_wals.py` shows it by pausing the supervisor between two polls: the copy then starts as a voter.
-In one run it formed a quorum with a lagging member, which served no read within 90 s because its supervisor did not verify it.
-
-**Test.** tests/cluster/test_replaced_wal.py

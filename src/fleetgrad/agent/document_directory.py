@@ -1,0 +1,60 @@
+"""Storage for a control loop, which no disk failure may interrupt or block."""
+
+import threading
+from collections.abc import Callable
+from pathlib import Path
+from typing import TypeVar
+
+from fleetgrad.agent.loggers import get_logger
+from fleetgrad.agent.store import Document, FileStore
+
+_WRITE_TIMEOUT_SECONDS = 10.0
+
+Value = TypeVar("Value")
+logger = get_logger(__name__)
+
+
+class DocumentDirectory:
+    """A failed read or write is logged, and sets `has_failed`."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self.has_failed = False
+        self._writer: threading.Thread | None = None
+        self._unsaved_documents: dict[str, Document] = {}
+
+    def read_document(self, name: str, decode: Callable[[Document], Value]) -> Value | None:
+        try:
+            if (document := FileStore(self._directory).read(name)) is not None:
+                return decode(document)
+            if (self._directory / name).exists():
+                raise ValueError("the checksum does not match")
+        except Exception as error:  # a damaged file can make a decoder raise anything
+            logger.error("ignoring the stored document name=%r: %r", name, error)
+            self.has_failed = True
+        return None
+
+    def write_document(self, name: str, document: Document) -> None:
+        """Wait at most `_WRITE_TIMEOUT_SECONDS`. While a write blocks, keep `document` for a later call."""
+        self._unsaved_documents[name] = document
+        if not (self._writer and self._writer.is_alive()):
+            documents, self._unsaved_documents = self._unsaved_documents, {}
+            self._writer = threading.Thread(target=self._write_files, args=(documents,), daemon=True)
+            try:
+                self._writer.start()
+                self._writer.join(_WRITE_TIMEOUT_SECONDS)
+            except RuntimeError:  # the process is at its task limit, so this write has no timeout
+                self._write_files(documents)
+            if not self._writer.is_alive():
+                self._writer = None
+                return
+        logger.error("cannot save name=%r yet: a write exceeds %g s", name, _WRITE_TIMEOUT_SECONDS)
+        self.has_failed = True
+
+    def _write_files(self, documents: dict[str, Document]) -> None:
+        for name, document in documents.items():
+            try:
+                FileStore(self._directory).write(name, document)
+            except OSError as error:
+                logger.error("cannot save name=%r, which stays in memory: %r", name, error)
+                self.has_failed = True

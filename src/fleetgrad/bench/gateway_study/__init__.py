@@ -1,0 +1,1 @@
+"""The log and the devices of `bench gateway`."""

@@ -1,0 +1,1 @@
+"""Millions of lightweight devices, for `bench scale`."""

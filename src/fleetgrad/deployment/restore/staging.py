@@ -1,0 +1,219 @@
+"""The steps that every restore shares: from a staged archive to a new cluster directory."""
+
+import contextlib
+import shutil
+import sqlite3
+import tempfile
+import time
+from collections.abc import Iterable, Iterator, Mapping
+from pathlib import Path
+
+from msgspec.structs import replace
+from nacl.public import PrivateKey
+
+from fleetgrad.config.replica import is_loopback_host
+from fleetgrad.coordinator.entries import Restore, RestoreKind
+from fleetgrad.coordinator.job import read_job, read_job_entry
+from fleetgrad.coordinator.restore import create_restore_entries
+from fleetgrad.deployment.addresses import plan_addresses
+from fleetgrad.deployment.backup import ARCHIVE_FILE
+from fleetgrad.deployment.creation import create_cluster, read_repository_url
+from fleetgrad.deployment.restore.history import list_earlier_restores
+from fleetgrad.deployment.restore.original_cluster import find_running_replica
+from fleetgrad.deployment.restore.request import RestoreReport, RestoreRequest
+from fleetgrad.deployment.restore.server_keys import RestoreKeys
+from fleetgrad.deployment.restore.takeover import fence_repository, start_epoch
+from fleetgrad.errors import InputError
+from fleetgrad.protocol.envelope import derive_public_key
+from fleetgrad.repository.forks import ForkRecord
+from fleetgrad.repository.log import Repository
+from fleetgrad.repository.objects import Deployment, Secrets
+from fleetgrad.repository.stores import normalize_url
+from fleetgrad.server.admin.queries.log_queries import format_time
+from fleetgrad.server.files import create_directory_durably, try_lock_directory
+from fleetgrad.server.repository_setup import get_owner_directory
+from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.entry_store import GENESIS_INDEX
+
+
+@contextlib.contextmanager
+def reserve_archive_path(directory: Path) -> Iterator[Path]:
+    """Yield an absent path beside the cluster's `directory`. Remove what a killed restore left there."""
+    directory = directory.absolute()
+    staging_directory = directory.with_name(f".{directory.name}.restore")
+    try:
+        create_directory_durably(directory.parent, 0o777)
+        staging_directory.mkdir(0o700, exist_ok=True)
+        with try_lock_directory(staging_directory) as lock:
+            if lock is None:
+                raise InputError(f"another restore is writing directory={directory}")
+            try:
+                if directory.exists() and any(directory.iterdir()):
+                    raise InputError(f"directory={directory} is not empty; a cluster is never overwritten")
+                for path in staging_directory.iterdir():
+                    shutil.rmtree(path)
+                yield Path(tempfile.mkdtemp(dir=staging_directory), ARCHIVE_FILE)
+            finally:
+                shutil.rmtree(staging_directory)
+    except (OSError, sqlite3.OperationalError) as error:
+        raise InputError(f"cannot restore into directory={directory}: {error}") from error
+
+
+def _check_environment_is_trusted(archive: Archive, trusted_name: str | None) -> None:
+    """Before release 0.7.0, any administrator could make the replicas call code that reads the new key."""
+    name = read_job(archive).config.environment.name
+    first_name = read_job_entry(archive.entries.read_entry, GENESIS_INDEX).config.environment.name
+    if name not in (first_name, trusted_name):
+        raise InputError(
+            f"an update changed environment.name from {first_name!r} to {name!r}, and that code could read "
+            "the new server key; undo it with `training update` and take another backup, or, if the "
+            "update is yours, pass --trust-environment with that name"
+        )
+
+
+def create_replaced_key_error(version: int) -> InputError:
+    return InputError(
+        f"a restore up to {version=} replaced this server key, which may have leaked; restore from that "
+        "cluster's repository or backup, or pass --replace-server-key"
+    )
+
+
+class StagedRestore:
+    """Call `take_over` or `start_new_log`, and then `write_cluster`.
+
+    Args:
+        public_keys: The server keys that restores have replaced, and that of the log's first cluster.
+        forks: Those that the log's repository records.
+    """
+
+    def __init__(
+        self,
+        request: RestoreRequest,
+        archive: Archive,
+        keys: RestoreKeys,
+        public_keys: tuple[bytes, ...],
+        forks: Iterable[ForkRecord],
+    ) -> None:
+        self.warnings = ["no device acts on the policy until `fleetgrad rollout set`"]
+        self._request = request
+        self._archive = archive
+        self._last_state = archive.state
+        self._deployment = Deployment(request.addresses)
+        keeps_key = not (request.replaces_server_key or request.kind is RestoreKind.TEST)
+        self._derives_server_key = not keeps_key and request.kind is not RestoreKind.TAKEOVER
+        self._keys = keys if keeps_key else None
+        public_keys = tuple(
+            dict.fromkeys((*public_keys, *map(derive_public_key, keys.list_keys(archive.state))))
+        )
+        if not keeps_key:
+            self._secrets = Secrets(bytes(PrivateKey.generate()), public_keys)
+        else:
+            private_key = keys.get_current_key(archive.state)
+            public_key = derive_public_key(private_key)
+            self._secrets = Secrets(private_key, tuple(key for key in public_keys if key != public_key))
+        if request.replaces_server_key and request.kind is not RestoreKind.TEST and archive.state.keys:
+            self.warnings.append("no device follows to the new server key until `fleetgrad keys replace`")
+        self._known_version = request.min_version
+        version = archive.state.version
+        local_forks = [fork for fork in list_earlier_restores(public_keys) if fork.version > version]
+        for fork in {fork.version: fork for fork in (*local_forks, *forks)}.values():
+            if fork.replaces_server_key and keeps_key and fork.version > version:
+                raise create_replaced_key_error(fork.version)
+            self._known_version = max(self._known_version, fork.version)
+            self.warnings.append(
+                f"the result lacks the changes of the cluster that was restored as version="
+                f"{fork.version}, which are in repository={fork.repository}"
+            )
+
+    def _check_environment(self) -> None:
+        if self._request.replaces_server_key:
+            _check_environment_is_trusted(self._archive, self._request.trusted_environment_name)
+
+    def take_over(self, repository: Repository, old_deployment: Deployment) -> None:
+        """The repository never records substitute ports, which no device knows, for the next takeover."""
+        addresses = self._request.addresses or old_deployment.replicas
+        recorded_deployment = replace(old_deployment, replicas=addresses)
+        if replica := find_running_replica(
+            old_deployment.replicas, old_deployment.replica_authority_pem, addresses
+        ):
+            self.warnings.append(f"{replica}; stop the old cluster, which is now fenced")
+            if not self._request.addresses and all(is_loopback_host(a.host) for a in addresses):
+                replica_count = 3 if len(addresses) < 5 else 5  # the old cluster may have been growing
+                addresses = tuple(plan_addresses(None, replica_count, None, len(addresses[0].gateway_ports)))
+                self.warnings.append(
+                    "the new cluster has other loopback ports, listed in endpoints.json; for the ports that "
+                    "devices know, stop the old cluster, delete this directory, and repeat the restore"
+                )
+        self._deployment = replace(old_deployment, replicas=addresses)
+        self._check_environment()
+        fence = fence_repository(repository, self._archive, self._secrets, recorded_deployment)
+        self._check_environment()
+        self._last_state = self._archive.state
+        if self._keys:  # the old cluster may have replaced its key just before the fence
+            self._secrets = replace(
+                self._secrets, server_private_key=self._keys.get_current_key(self._last_state)
+            )
+        private_key = self._secrets.server_private_key
+        directory = get_owner_directory(self._request.directory, addresses)
+        start_epoch(repository, self._archive, fence, private_key, self._known_version, directory)
+
+    def start_new_log(self, known_version: int = 0) -> None:
+        """Detach the log from its repository, so that the cluster gets a new one."""
+        self._check_environment()
+        link, url = self._archive.state.repository, self._request.new_repository_url
+        if link and url and normalize_url(url).startswith(f"{link.url}/"):
+            raise InputError(f"repository={url} is inside the original's repository={link.url}")
+        self._deployment = Deployment(self._request.addresses or tuple(plan_addresses()))
+        known_version = max(known_version, self._known_version)
+        self._archive.append_entries(
+            create_restore_entries(
+                self._archive,
+                self._request.kind,
+                time.time(),
+                known_version,
+                None,
+                self._request.replaces_server_key,
+            )
+        )
+        if self._request.kind is RestoreKind.TEST:
+            self.warnings = ["this test cluster has a new server key, so real devices reject it"]
+        else:
+            self.warnings.append("the cluster has a new repository; keep its authority/recovery.key offline")
+        if url is None and not all(is_loopback_host(a.host) for a in self._deployment.replicas):
+            self.warnings.append(
+                "the new repository is a directory of this machine; unless the hosts share it, run "
+                "`fleetgrad repository init URL` once the cluster is up"
+            )
+
+    def create_report(self) -> RestoreReport:
+        read_entry = self._archive.entries.read_entry
+        body = read_entry(self._archive.head_index).body
+        assert isinstance(body, Restore)
+        return RestoreReport(
+            str(self._request.directory.absolute()),
+            body.kind,
+            self._last_state.version,
+            body.source_version,
+            body.step.version,
+            format_time(read_entry(self._last_state.head_index).unix_time),
+            repository=body.repository.url if body.repository else "",
+            warning="; ".join(self.warnings),
+        )
+
+    def write_cluster(self, archive_path: Path, extra_files: Mapping[str, bytes]) -> str:
+        """Return the URL of the cluster's repository. The directory appears atomically."""
+        layout = create_cluster(
+            self._request.directory,
+            archive_path,
+            self._deployment.replicas,
+            None if self._derives_server_key else self._secrets.server_private_key,
+            self._deployment.election_timeout_ms,
+            self._secrets.earlier_public_keys,
+            extra_files=extra_files,
+            repository_url=self._request.new_repository_url,
+            replica_settings={
+                "retention_days": self._deployment.retention_days,
+                "trusts_directory_repository": self._deployment.trusts_directory_repository,
+            },
+        )
+        return read_repository_url(layout)

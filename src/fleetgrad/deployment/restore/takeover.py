@@ -1,0 +1,41 @@
+"""Becoming the only writer of a repository.
+
+The order is: read and verify, fence, read through the fence, append the restore's entries, upload them. So a
+damaged repository fences nothing, and a cluster exists only after the repository has its first version. A
+takeover that stops at any point leaves a repository from which the next one continues.
+"""
+
+import time
+
+from fleetgrad.coordinator.entries import RestoreKind
+from fleetgrad.coordinator.restore import create_restore_entries
+from fleetgrad.repository.log import Repository
+from fleetgrad.repository.objects import Deployment, LogObject, Secrets
+from fleetgrad.repository.uploader import Uploader
+from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.repository_download import download_log
+
+
+def fence_repository(
+    repository: Repository, archive: Archive, secrets: Secrets, deployment: Deployment
+) -> LogObject:
+    """Return the fence, after which `archive` has every entry that the old cluster can have confirmed."""
+    repository.check_is_current(archive.state)
+    fence = download_log(repository, archive, repository.create_fence(secrets, deployment))
+    repository.check_is_current(archive.state)
+    return fence
+
+
+def start_epoch(
+    repository: Repository,
+    archive: Archive,
+    fence: LogObject,
+    server_private_key: bytes,
+    known_version: int = 0,
+    cluster_directory: str = "",
+) -> None:
+    """Append the restore's entries to `archive` and to `repository`. Raises `FencedError`."""
+    now = time.time()
+    link = repository.create_link(fence.epoch, server_private_key, now, cluster_directory)
+    archive.append_entries(create_restore_entries(archive, RestoreKind.TAKEOVER, now, known_version, link))
+    Uploader(repository, fence.epoch, fence.deployment).upload_log(archive)

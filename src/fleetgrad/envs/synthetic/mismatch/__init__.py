@@ -1,0 +1,1 @@
+"""Tasks whose simulator is wrong. Most lack an effect that no declared range expresses."""

@@ -1,0 +1,1 @@
+"""The fleet's rows calibrate the distribution of the simulator's members."""

@@ -1,0 +1,1 @@
+"""The gateway's native library, which `hatch_build.py` compiles. Devices do not need it."""

@@ -1,0 +1,75 @@
+"""Creating a repository for a running cluster. A replica does it, since operators lack the credentials."""
+
+import asyncio
+import logging
+import os
+from collections.abc import Awaitable, Callable
+
+from fleetgrad.config.replica import ClusterLayout, ReplicaConfig
+from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, RepositoryChange
+from fleetgrad.coordinator.state import State
+from fleetgrad.errors import FleetgradError, InputError
+from fleetgrad.repository.errors import RepositoryError
+from fleetgrad.repository.objects import Secrets
+from fleetgrad.server.admin import api
+from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.repository_setup import (
+    FIRST_REPOSITORY_VARIABLE,
+    create_cluster_repository,
+    describe_deployment,
+    ensure_recovery_key,
+    get_owner_directory,
+    is_copied_cluster,
+)
+from fleetgrad.server.server_keys import load_current_key
+
+_POLL_SECONDS = 0.1
+_RETRY_SECONDS = 2.0
+
+logger = logging.getLogger(__name__)
+
+
+def create_repository_change(
+    config: ReplicaConfig, request: api.CreateRepository, state: State
+) -> RepositoryChange:
+    """Every attempt of every replica derives the same repository, until `state.repository` changes."""
+    current = state.repository
+    if not (recovery_public_key := request.recovery_public_key or (current and current.recovery_public_key)):
+        raise InputError("recovery_public_key is required for the cluster's first repository")
+    try:
+        link = create_cluster_repository(
+            request.url,
+            config.credentials_path.parent.parent,
+            recovery_public_key,
+            Secrets(load_current_key(config, state)),
+            describe_deployment(config),
+            seed=f"{config.cluster_id} {request.parent_repository_id} {request.url}".encode(),
+        )
+    except RepositoryError as error:
+        raise api.UnavailableError(str(error)) from error
+    if current and (current.url == link.url or is_copied_cluster(config, current)):
+        current = None
+    return RepositoryChange(link, current, is_automatic=request.url is None)
+
+
+async def add_default_repository(
+    config: ReplicaConfig,
+    follower: ArchiveFollower,
+    create_repository: Callable[[api.CreateRepository], Awaitable[object]],
+) -> None:
+    """Give a one-machine cluster from before release 0.8.0 what `cluster init` gives a new one."""
+    layout = ClusterLayout(config.credentials_path.parent.parent)
+    if not (get_owner_directory(layout.directory, config.replicas) and layout.authority_path.is_dir()):
+        return
+    while follower.state.log_format < 2:
+        await asyncio.sleep(_POLL_SECONDS)
+    while follower.state.repository is None:
+        write_id = api.WriteId(os.urandom(COMMIT_ID_SIZE), follower.state.head_index)
+        try:
+            public_key = await asyncio.to_thread(ensure_recovery_key, layout.recovery_key_path)
+            url = os.environ.get(FIRST_REPOSITORY_VARIABLE)
+            await create_repository(api.CreateRepository(write_id, "", url, public_key))
+            logger.warning("the cluster now has a repository; keep %s offline", layout.recovery_key_path)
+        except FleetgradError as error:
+            logger.warning("cannot create the default repository yet: %s", error)
+        await asyncio.sleep(_RETRY_SECONDS)

@@ -1,0 +1,61 @@
+"""The rollout's summary for scrapes and the dashboard, at a bounded share of the process's time.
+
+Invariant: a summary that is returned began after the last administrator's entry, and is recent.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+
+from fleetgrad.coordinator.state import State
+from fleetgrad.server.admin.api import UnavailableError
+from fleetgrad.server.admin.documents import RolloutSummary
+from fleetgrad.server.admin.monitoring.round_statistics import EMPTY_CENSUS, MIN_DEVICES_PER_LABEL
+from fleetgrad.server.devices.leases import TableView
+from fleetgrad.server.devices.service import DeviceService
+from fleetgrad.server.devices.summary import create_label_census, summarize_rollout
+from fleetgrad.storage.archive import Archive
+
+_TIMEOUT_SECONDS = 1.8
+_MAX_AGE_SECONDS = 90.0
+_DUTY_CYCLE = 0.1
+
+
+class RolloutCensus:
+    def __init__(self, devices: DeviceService) -> None:
+        self._devices = devices
+        self._task: asyncio.Task[None] | None = None
+        self._summary: RolloutSummary | None = None
+        self.labels = EMPTY_CENSUS
+        """As of the last summary."""
+        self._admin_entry_count = 0
+        self._start_time = self._next_start_time = -math.inf
+
+    def _count_devices(self, archive: Archive, view: TableView) -> RolloutSummary:
+        start_time = time.process_time()
+        summary = summarize_rollout(archive, view)
+        summary.labels = [label for label in summary.labels if label.device_count >= MIN_DEVICES_PER_LABEL]
+        self._next_start_time = time.monotonic() + (time.process_time() - start_time) / _DUTY_CYCLE
+        self.labels = create_label_census(view, summary)
+        return summary
+
+    async def _update_summary(self, admin_entry_count: int) -> None:
+        start_time, summary = time.monotonic(), None
+        with contextlib.suppress(UnavailableError):
+            summary = await self._devices.run_query(self._count_devices)
+        self._summary, self._admin_entry_count, self._start_time = summary, admin_entry_count, start_time
+
+    async def summarize_rollout(self, state: State) -> RolloutSummary | None:
+        """Return None if no such summary is ready in time."""
+        admin_entry_count = state.head_index - state.round_index
+        is_due = time.monotonic() >= self._next_start_time
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(_TIMEOUT_SECONDS):
+                while is_due or self._admin_entry_count < admin_entry_count:
+                    if self._task is None or self._task.done():
+                        self._task = asyncio.create_task(self._update_summary(admin_entry_count))
+                    await asyncio.shield(self._task)
+                    is_due = False
+        is_recent = time.monotonic() < self._start_time + _MAX_AGE_SECONDS
+        return self._summary if is_recent and self._admin_entry_count >= admin_entry_count else None

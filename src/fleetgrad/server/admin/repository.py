@@ -1,0 +1,84 @@
+"""The admin process's view of the repository: its status, and confirming that it holds the log."""
+
+import asyncio
+
+import aiohttp
+
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.coordinator.state import State
+from fleetgrad.server.admin.documents import Confirmation, RepositoryStatus
+from fleetgrad.server.archiver.client import (
+    CONFIRMATION_TIMEOUT_SECONDS,
+    ArchiverClient,
+    UploadStatus,
+    create_peer_clients,
+)
+from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.repository_contact import RepositoryContact
+
+_RETRY_SECONDS = 0.1
+_ABSENCE_DETAIL = (
+    "this cluster has no repository yet; upgrade every replica, and on several hosts then run "
+    "`fleetgrad repository init URL`"
+)
+
+
+def summarize_uploads(
+    state: State, uploads: list[UploadStatus], contact_age_seconds: float
+) -> RepositoryStatus:
+    """One archiver that reaches the repository suffices."""
+    if (link := state.repository) is None:
+        return RepositoryStatus("", "absent", state.head_index, None, _ABSENCE_DETAIL)
+    uploads = [upload for upload in uploads if upload.repository_id == link.repository_id]
+    lag_entries = max(state.head_index - max((upload.stored_index for upload in uploads), default=0), 0)
+    name, detail = "available", ""
+    if fence_reason := state.fence_reason or max((upload.fence_reason for upload in uploads), default=""):
+        name, detail = "fenced", fence_reason
+    elif all(upload.error for upload in uploads):
+        name, detail = "unreachable", uploads[0].error if uploads else "no archiver answers"
+    return RepositoryStatus(link.url, name, lag_entries, round(contact_age_seconds, 1), detail)
+
+
+class RepositoryMonitor:
+    def __init__(
+        self, config: ReplicaConfig, session: aiohttp.ClientSession, follower: ArchiveFollower
+    ) -> None:
+        local_archiver = ArchiverClient(session, config.format_local_url(config.address.archiver_port))
+        self._archivers = [local_archiver, *create_peer_clients(config, session)]
+        self._follower = follower
+        self._contact = RepositoryContact(config.repository_contact_path)
+
+    async def collect_status(self) -> RepositoryStatus:
+        state = self._follower.state
+        uploads = await asyncio.gather(*(archiver.fetch_upload_status() for archiver in self._archivers))
+        return summarize_uploads(state, list(filter(None, uploads)), self._contact.read_age_seconds(state))
+
+    async def _wait_for_upload(self, archiver: ArchiverClient, index: int, change_index: int) -> bool:
+        """Return False if the cluster is fenced."""
+        while not self._follower.state.fence_reason:
+            upload, link = await archiver.confirm_upload(), self._follower.state.repository
+            if upload and link and upload.repository_id == link.repository_id:
+                if upload.fence_reason:
+                    break
+                is_closed = upload.closed_change_index >= change_index
+                if upload.is_confirmed and upload.stored_index >= index and is_closed:
+                    return True
+            await asyncio.sleep(_RETRY_SECONDS)
+        return False
+
+    async def confirm_log(self, closes_previous: bool = False) -> Confirmation:
+        """Wait until the repository has the archive's entries, a fence is found, or the timeout passes."""
+        state = self._follower.state
+        change_index = state.repository_change_index if closes_previous else 0
+        async with asyncio.TaskGroup() as group:
+            tasks = [
+                group.create_task(self._wait_for_upload(archiver, state.head_index, change_index))
+                for archiver in self._archivers
+            ]
+            done_tasks, _ = await asyncio.wait(
+                tasks, timeout=CONFIRMATION_TIMEOUT_SECONDS, return_when=asyncio.FIRST_COMPLETED
+            )
+            is_confirmed = any(task.result() for task in done_tasks)
+            for task in tasks:
+                task.cancel()
+        return Confirmation(None if is_confirmed else await self.collect_status())

@@ -1,0 +1,141 @@
+"""The memory-mapped ring through which one gateway worker passes its contacts to the table's writer.
+
+The worker never waits for the reader. Invariant: the reader claims a span only if it has read each of its
+contacts. A checksum over the record and its position reveals one that was overwritten or lost with the power.
+"""
+
+import os
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from fleetgrad.server.devices.columns import Column, map_file
+from fleetgrad.server.devices.coverage import Span
+
+RECORD_COUNT = 1 << 18
+IS_GRANTED, HAS_REPORT, HAS_DEFAULT_LEASE = 1 << 24, 1 << 25, 1 << 26
+"""Flags above the three bytes of the release."""
+POLICY_GROUP_SHIFT, POLICY_GROUP_MASK = 27, 7
+TRUSTS_ROOT, LACKS_ROOT = 1 << 30, 1 << 31
+_RELEASE_FLAGS = {
+    "is_granted": IS_GRANTED,
+    "has_report": HAS_REPORT,
+    "has_default_lease": HAS_DEFAULT_LEASE,
+    "policy_group": 1 << POLICY_GROUP_SHIFT,
+    "trusts_root": TRUSTS_ROOT,
+    "lacks_root": LACKS_ROOT,
+}
+_RECORD = np.dtype(
+    [
+        ("highest_version_seen", "<u8"),
+        *(
+            (name, "<u4")
+            for name in ("agent_index", "head_index", "acknowledged_index", "counter", "release")
+        ),
+        ("activity", "u1"),
+        ("fault", "u1"),
+        ("checksum", "<u2"),
+    ]
+)
+_CHECKSUM_MODULUS = 65521
+_RUN_FIELDS = ("run_id", "predecessor_id", "first_index", "end_index", "first_position", "end_position")
+_RUN = np.dtype([(name, "<i8") for name in (*_RUN_FIELDS, "is_closed", "padding")])
+_RUN_COUNT = 8
+"""The header fits one disk sector, so a power loss cannot tear it."""
+_HEADER_SIZE = _RUN_COUNT * _RUN.itemsize
+
+
+class RunCursor(NamedTuple):
+    position: int
+    span: Span
+
+
+def get_ring_path(directory: Path, worker_index: int) -> Path:
+    return directory / f"gateway-{worker_index}-contacts"
+
+
+def _compute_checksums(records: Column, run_id: int, positions: Column) -> Column:
+    totals = positions + run_id % _CHECKSUM_MODULUS
+    for name in (_RECORD.names or ())[:-1]:
+        totals += records[name].astype(np.int64)
+    return np.asarray(totals % _CHECKSUM_MODULUS + 1)
+
+
+class ContactRing:
+    def __init__(self, path: Path) -> None:
+        path.parent.mkdir(0o700, parents=True, exist_ok=True)
+        self._map = map_file(path, np.uint8, _HEADER_SIZE + RECORD_COUNT * _RECORD.itemsize)
+        self._runs: Column = np.asarray(self._map[:_HEADER_SIZE]).view(_RUN)
+        self._records: Column = np.asarray(self._map[_HEADER_SIZE:]).view(_RECORD)
+
+
+class ContactWriter(ContactRing):
+    def __init__(self, path: Path) -> None:
+        super().__init__(path)
+        self._run = self._runs[self._runs["run_id"].argmax()]
+        self._run_id = self._position = 0
+
+    def start_run(self, head_index: int) -> None:
+        """Call it with each head that a majority confirmed, before any request is served from it."""
+        if self._run_id:
+            return
+        previous_id, self._position = int(self._run["run_id"]), int(self._run["end_position"])
+        predecessor_id, run_number = previous_id * int(self._run["is_closed"]), (previous_id >> 32) + 1
+        self._run_id = run_number << 32 | int.from_bytes(os.urandom(4))
+        self._run = self._runs[run_number % _RUN_COUNT]
+        fields = 0, predecessor_id, head_index, head_index, self._position, self._position, False, 0
+        self._runs[run_number % _RUN_COUNT] = fields
+        self._run["run_id"] = self._run_id
+        self._map.flush()  # a run that a power loss erased would leave no gap
+
+    def record_contacts(self, contacts: Column) -> None:
+        """`contacts` has the type `stops.CONTACT`."""
+        records = np.zeros(len(contacts), _RECORD)
+        for name in (_RECORD.names or ())[:-1]:
+            records[name] = contacts[name]
+        for name, factor in _RELEASE_FLAGS.items():
+            records["release"] |= contacts[name] * np.uint32(factor)
+        positions = np.arange(self._position, self._position + len(records))
+        records["checksum"] = _compute_checksums(records, self._run_id, positions)
+        self._records.put(positions % RECORD_COUNT, records)
+        self._run["end_position"] = self._position = self._position + len(records)
+
+    def record_head(self, head_index: int) -> None:
+        """Promise that no later contact is answered from an earlier head."""
+        if self._run_id:
+            self._run["end_index"] = head_index
+
+    def close_run(self) -> None:
+        """Call it after the last answer. The next run then continues this one without a gap."""
+        if self._run_id:
+            self._run["is_closed"] = True
+            self._map.flush()
+
+
+class ContactReader(ContactRing):
+    def _read_records(self, run_id: int, first_position: int, end_position: int) -> Column:
+        positions = np.arange(max(first_position, end_position - RECORD_COUNT), end_position)
+        records = self._records[positions % RECORD_COUNT]
+        return np.asarray(records[_compute_checksums(records, run_id, positions) == records["checksum"]])
+
+    def read_contacts(self, cursors: dict[int, RunCursor]) -> tuple[Column, dict[int, RunCursor]]:
+        """Return the contacts after `cursors`, which are by run ID, and the cursors after them."""
+        # Positions are read after heads, so they include every contact from an earlier head.
+        runs, later_runs = self._runs.copy(), self._runs.copy()
+        batches, next_cursors = [self._records[:0]], dict[int, RunCursor]()
+        for index in np.argsort(runs["run_id"]):
+            run_id, predecessor_id, first_index, end_index, first_position, *_ = runs[index].tolist()
+            if not run_id or run_id != later_runs["run_id"][index]:
+                continue
+            span = Span(first_index, first_index, run_id, predecessor_id * (predecessor_id in next_cursors))
+            position, span = cursors.get(run_id, (first_position, span))
+            end_position = int(later_runs["end_position"][index])
+            batches.append(records := self._read_records(run_id, position, end_position))
+            if len(records) < end_position - position:
+                last_head_index = int(self._runs["end_index"][index])
+                span = Span(last_head_index, last_head_index, run_id)
+            next_cursors[run_id] = RunCursor(
+                end_position, span._replace(end_index=max(span.end_index, end_index))
+            )
+        return np.concatenate(batches), next_cursors

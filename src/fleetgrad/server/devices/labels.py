@@ -1,0 +1,42 @@
+"""Labels as columns of 64-bit hashes, so that a serial number for each device needs no dictionary."""
+
+import hashlib
+from collections.abc import Sequence
+from functools import lru_cache
+
+import numpy as np
+
+from fleetgrad.arrays import IntArray
+from fleetgrad.server.devices.columns import Column
+
+Label = tuple[str, str]
+_BUCKET_BITS = 16
+
+
+@lru_cache(4096)
+def hash_label(label: Label) -> int:
+    """Return an odd number, since 0 marks an unused label column."""
+    key, value = label
+    return int.from_bytes(hashlib.blake2b(f"{len(key)} {key}{value}".encode(), digest_size=8).digest()) | 1
+
+
+class HashIndex:
+    """Finds uniformly distributed 64-bit values among a few distinct ones, faster than a binary search."""
+
+    def __init__(self, hashes: Sequence[int] | Column) -> None:
+        hashes = np.array(hashes, np.uint64)
+        order = np.argsort(hashes)
+        self._hashes, self._numbers = np.append(hashes[order], np.uint64(2**64 - 1)), np.append(order + 1, 0)
+        counts = np.bincount(self._get_buckets(hashes), minlength=1 << _BUCKET_BITS)
+        self._bucket_starts, self._max_bucket_size = counts.cumsum() - counts, int(counts.max())
+
+    @staticmethod
+    def _get_buckets(values: Column) -> IntArray:
+        return (values >> np.uint64(64 - _BUCKET_BITS)).view(np.int64)
+
+    def find_numbers(self, values: Column) -> IntArray:
+        """Return 1 plus the index of each of `values` in `hashes`, or 0 if it is absent."""
+        indexes = self._bucket_starts.take(self._get_buckets(values))
+        for _ in range(self._max_bucket_size - 1):
+            indexes += self._hashes.take(indexes) < values
+        return np.asarray(self._numbers.take(indexes) * (self._hashes.take(indexes) == values))

@@ -1,0 +1,82 @@
+"""Reading a repository into an archive."""
+
+import logging
+from collections.abc import Iterable
+
+from fleetgrad.errors import InputError
+from fleetgrad.repository.errors import DamagedRepositoryError
+from fleetgrad.repository.log import Repository
+from fleetgrad.repository.objects import LogObject
+from fleetgrad.repository.snapshots import SNAPSHOT_PREFIX, format_index_key, iterate_parts, list_indexes
+from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.snapshot_parts import load_snapshot
+
+_TRANSACTION_BYTES = 128 << 20
+_PAGE_CACHE_KIB = 1 << 20
+"""Enrolments change random pages of two indexes. With both limits, each page is written only a few times."""
+
+logger = logging.getLogger(__name__)
+
+
+def _create_skip_error(repository: Repository, skip: LogObject) -> DamagedRepositoryError:
+    key = format_index_key(SNAPSHOT_PREFIX, skip.head_index)
+    problem = f"skips to index={skip.head_index}, so a restore must start from {key} or a later snapshot"
+    return DamagedRepositoryError(repository.url, skip.key, problem)
+
+
+def _load_latest_snapshot(repository: Repository, archive: Archive, head: LogObject) -> int:
+    """Return the index that the snapshot's used ranges reflect. The log replaces a damaged snapshot."""
+    for index in filter(head.head_index.__ge__, list_indexes(repository, SNAPSHOT_PREFIX)):
+        try:
+            return load_snapshot(archive, iterate_parts(repository, index))
+        except DamagedRepositoryError as error:
+            logger.warning("%s; starting from an earlier point of the log", error)
+    return 0
+
+
+def _append_objects(repository: Repository, archive: Archive, log_objects: Iterable[LogObject]) -> None:
+    """If an object cannot be read, `archive` still gets those before it."""
+    entries, byte_count = list[bytes](), 0
+    try:
+        for log_object in log_objects:
+            if log_object.is_skip:
+                raise _create_skip_error(repository, log_object)
+            entries += log_object.entries
+            byte_count += sum(map(len, log_object.entries))
+            if byte_count >= _TRANSACTION_BYTES:
+                batch, entries, byte_count = entries, [], 0
+                archive.append_entries(batch)
+    finally:
+        archive.append_entries(entries)
+
+
+def _extend_archive(repository: Repository, archive: Archive, head: LogObject) -> None:
+    previous = None
+    if index := min(archive.head_index, head.head_index):
+        previous = repository.find_object(index=index, head=head)
+        if (stored_hash := previous.find_entry_hash(index)) is None:
+            raise _create_skip_error(repository, previous)
+        if archive.find_hash(index) not in (stored_hash, None):
+            raise InputError(
+                f"repository={repository.url} has another entry at {index=} than the backup, whose cluster "
+                "was therefore replaced; restore from that repository"
+            )
+        archive.append_entries(previous.entries[index + 1 - previous.first_index :])
+    _append_objects(repository, archive, repository.iterate_objects(previous, head.sequence))
+
+
+def download_log(repository: Repository, archive: Archive, head: LogObject | None = None) -> LogObject:
+    """Extend `archive` through `head`, by default the last object, in bounded memory. Return `head`.
+
+    An empty archive starts from the latest snapshot.
+    """
+    head = head or repository.read_head()
+    archive.connection.execute(f"PRAGMA cache_size = -{_PAGE_CACHE_KIB}")
+    archive.decisions.range_index = (
+        0 if archive.head_index else _load_latest_snapshot(repository, archive, head)
+    )
+    try:
+        _extend_archive(repository, archive, head)
+    finally:
+        archive.decisions.range_index = 0  # the snapshot's writer may have had entries that are now lost
+    return head

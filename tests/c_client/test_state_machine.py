@@ -1,0 +1,264 @@
+"""Random event traces of the C state machine, under sanitizers, against the real gateway."""
+
+import random
+import subprocess
+from collections import Counter
+from dataclasses import replace
+from types import SimpleNamespace
+
+import pytest
+
+from fleetgrad.agent.controller import Agent
+from fleetgrad.agent.identity import write_identity
+from fleetgrad.coordinator.entries import Revocation
+from fleetgrad.coordinator.rollback import create_rollback
+from fleetgrad.coordinator.rollout import create_rollout
+from fleetgrad.protocol.codec import decode_reply, decode_request, encode_request
+from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.protocol.messages import LEASE_SECONDS, Fetch, OutcomeCode, RefusalReason, Submission
+from tests.agent.harness import HOUR, SMALL_SPEC, MemoryStore, World, refuse_sections
+from tests.c_client.harness import (
+    EVENT_STOP,
+    KEYS,
+    CStateMachine,
+    ScriptedGateway,
+    create_identity,
+)
+
+EVENT_WEIGHTS = {
+    "fetch": 14,
+    "poll": 10,
+    "submission": 6,
+    "serve": 26,
+    "refuse": 4,
+    "deliver": 26,
+    "duplicate": 2,
+    "round": 5,
+    "stop": 1,
+    "resume": 4,
+    "rollback": 1.5,
+    "revoke": 0.05,
+    "reboot": 0.5,
+    "outage": 1,
+}
+
+
+@pytest.fixture
+def start_machine(sanitized_directory, tmp_path):
+    processes = []
+
+    def start_process(world, fetch_interval_seconds=0, replica_count=1):
+        identity = create_identity(world, 1)
+        identity = replace(identity, replicas=identity.replicas * replica_count)
+        write_identity(path := tmp_path / f"device-{len(processes)}.json", identity)
+        command = [sanitized_directory / "run_trace", path, str(fetch_interval_seconds)]
+        processes.append(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        return CStateMachine(processes[-1])
+
+    yield start_process
+    for process in processes:
+        process.communicate()
+        assert process.returncode == 0
+
+
+def open_request(datagram):
+    return decode_request(KEYS.open_request(datagram)[1])
+
+
+def serve_from_version_0(world, replica_index, datagram, has_quorum=True):
+    """The C client keeps one base version and the agent several, so only such updates apply in both."""
+    request, replies = open_request(datagram), []
+    if request.fetch:
+        request.fetch.base_version = 0
+    nonce = KEYS.open_request(datagram)[0]
+    datagram = KEYS.seal_request(compute_agent_id("device"), nonce, encode_request(request))
+    gateway = world.gateways[replica_index]
+    gateway.receive_datagram(datagram, "host", replies.extend, world.now, has_connection=True)
+    if has_quorum:
+        gateway.answer_exchanges(gateway.take_unconfirmed(), world.now)
+    gateway.refuse_exchanges(gateway.take_unconfirmed(), RefusalReason.NO_QUORUM)
+    (reply,) = replies
+    return reply
+
+
+def commit_event(world, name):
+    if name == "round":
+        world.commit_round()
+    elif name == "rollback":
+        world.commit_entry(create_rollback(world.archive, 0, "test"))
+    elif name in ("stop", "resume", "revoke"):
+        world.commit_entry(Revocation([2]) if name == "revoke" else create_rollout(float(name == "resume")))
+
+
+class ClientPair:
+    """Both clients send each request at the same time, each to a gateway of its own."""
+
+    def __init__(self, start_machine):
+        self.world = world = ScriptedGateway(World(SMALL_SPEC)).world
+        world.commit_round()
+        self._machine, self._store = start_machine(world), MemoryStore()
+        self.reboot_clients()
+        probes = self._machine.start_operation(0, "probe"), self._send_agent_request("fetch")
+        self.deliver_replies(self.serve_requests(probes))
+        self._machine.handle_event(0, "gradient")
+        self.deliver_replies(self.serve_requests(self.send_requests("fetch")))
+
+    def reboot_clients(self):
+        self._machine.handle_event(self.world.now, "reboot")
+        self._agent = Agent(create_identity(self.world), self.world.now, store=self._store, byte_budget=10**9)
+
+    def _send_agent_request(self, name):
+        sender = self._agent._sender
+        if name == "fetch":
+            sender.send_fetch(Fetch(0), self._agent._sync.initial, self.world.now)
+        elif name == "poll":
+            sender.send_poll(self.world.now)
+        else:
+            sender.send_submission(Submission(2, 0, {0: b""}), self.world.now)
+        self._agent.save_state(self.world.now)
+        return sender.transmissions.pop().datagram
+
+    def send_requests(self, name):
+        datagrams = self._machine.start_operation(self.world.now, name), self._send_agent_request(name)
+        c_request, request = map(open_request, datagrams)
+        assert c_request.stop_token == request.stop_token
+        assert c_request.highest_version_seen == request.highest_version_seen
+        return datagrams
+
+    def serve_requests(self, datagrams, has_quorum=True):
+        return [serve_from_version_0(self.world, *item, has_quorum) for item in enumerate(datagrams)]
+
+    def deliver_replies(self, datagrams):
+        self._machine.receive_datagram(self.world.now, datagrams[0])
+        self._agent.receive(datagrams[1], self.world.now)
+
+    def compare_permissions(self):
+        """Return whether the clients may act."""
+        machine, now = self._machine, self.world.now
+        machine.handle_event(now, "query")
+        policy = self._agent.get_policy(now)
+        assert bool(policy and policy.may_act) == bool(machine.lease_seconds)
+        if machine.lease_seconds:
+            assert policy.version == machine.version
+            assert self._agent.get_policy(now + machine.lease_seconds - 0.5).may_act
+            assert not self._agent.get_policy(now + machine.lease_seconds).may_act
+        return bool(machine.lease_seconds)
+
+
+def run_paired_trace(pair, rng):
+    """Yield the permission after each event."""
+    requests, replies, is_revoked = [], [], False
+    for name in rng.choices(list(EVENT_WEIGHTS), list(EVENT_WEIGHTS.values()), k=400):
+        pair.world.now += rng.randrange(LEASE_SECONDS) if name == "outage" else rng.randint(2, 20)
+        if name in ("fetch", "submission", "poll"):
+            requests = [*requests[-3:], pair.send_requests(name)]
+        elif name in ("serve", "refuse") and requests:
+            datagrams = requests.pop(rng.randrange(len(requests)))
+            replies = [*replies[-3:], pair.serve_requests(datagrams, has_quorum=name == "serve")]
+        elif name in ("deliver", "duplicate") and replies:
+            index = rng.randrange(len(replies))
+            pair.deliver_replies(replies.pop(index) if name == "deliver" else replies[index])
+        elif name == "reboot":
+            pair.reboot_clients()
+        elif not (name == "revoke" and is_revoked):
+            commit_event(pair.world, name)
+            is_revoked |= name == "revoke"
+        yield pair.compare_permissions()
+
+
+@pytest.mark.parametrize("seeds", [range(8), pytest.param(range(8, 100), marks=pytest.mark.fault)], ids=str)
+def test_c_and_python_have_the_same_permission_after_every_event(start_machine, seeds):
+    counts = Counter()
+    for seed in seeds:
+        counts.update(run_paired_trace(ClientPair(start_machine), random.Random(seed)))
+    assert min(counts[True], counts[False]) > counts.total() / 5
+
+
+@pytest.mark.parametrize("name", ["stop", "rollback", "revoke"])
+def test_stop_is_acknowledged_only_after_the_caller_confirms_it(start_machine, name):
+    world = ScriptedGateway(World(SMALL_SPEC)).world
+    world.commit_round()
+    machine = start_machine(world)
+    machine.receive_datagram(1, serve_from_version_0(world, 0, machine.start_operation(0, "fetch")))
+    commit_event(world, name)
+    world.commit_round()
+    machine.handle_event(3, "datagram", serve_from_version_0(world, 0, machine.start_operation(2, "fetch")))
+    assert machine.events & EVENT_STOP
+    request = open_request(machine.start_operation(4, "fetch"))
+    assert (request.stop_token, request.highest_version_seen) == (b"", 1)
+    machine.handle_event(5, "confirm")
+    assert open_request(machine.handle_event(5, "timer")["acknowledgement"]).stop_token
+
+
+@pytest.mark.parametrize("name", ["stop", "rollback", "revoke"])
+@pytest.mark.parametrize("gateway_state", ["serving", "without quorum", "release 0.7.0"])
+@pytest.mark.parametrize("survivor", range(3))
+def test_poll_finds_the_only_replica_left_within_300_seconds(
+    start_machine, monkeypatch, name, gateway_state, survivor
+):
+    world = ScriptedGateway(World(SMALL_SPEC)).world
+    world.commit_round()
+    machine = start_machine(world, replica_count=3)
+    machine.receive_datagram(1, serve_from_version_0(world, 0, machine.start_operation(0, "fetch")))
+    commit_event(world, name)
+    if gateway_state == "release 0.7.0":
+        refuse_sections(monkeypatch)
+    while machine.lease_seconds:
+        now = machine.timer_time
+        assert 150 < now < 300
+        datagram = machine.handle_event(now, "timer")["poll"]
+        if machine.replica_indexes["poll"] == survivor:
+            reply = serve_from_version_0(world, 0, datagram, gateway_state != "without quorum")
+            machine.receive_datagram(now + 1, reply)
+
+
+@pytest.mark.parametrize("seed", [0, *[pytest.param(seed, marks=pytest.mark.fault) for seed in range(1, 9)]])
+def test_machine_follows_and_trains_through_loss_reordering_and_rollbacks(start_machine, seed):
+    """A rollback here has 20 blocks, so its download takes several parts."""
+    world, rng = ScriptedGateway(World(min_window_rounds=1)).world, random.Random(seed)
+    machine = start_machine(world, fetch_interval_seconds=120)
+    link = SimpleNamespace(loss=0.2, max_delay_seconds=[1, 10, 60][seed % 3], reported_version=0)
+
+    def transmit_datagram(handle_datagram, *arguments):
+        for _ in range((rng.random() >= link.loss) + (rng.random() < link.loss / 2)):
+            delay_seconds = rng.uniform(0, link.max_delay_seconds)
+            world.schedule_event(world.now + delay_seconds, handle_datagram, *arguments)
+
+    def send_replies(datagrams):
+        for datagram in datagrams:
+            transmit_datagram(deliver_reply, datagram, world.archive.find_rollback_version())
+
+    def deliver_reply(datagram, rollback_version):
+        machine.handle_event(world.now, "datagram", datagram)
+        reply = decode_reply(KEYS.open_reply(datagram))
+        if machine.events and getattr(reply, "is_rolled_back", False):
+            link.reported_version = max(link.reported_version, rollback_version)
+        assert not machine.lease_seconds or machine.version >= link.reported_version
+        assert not (machine.events and machine.lease_seconds) or getattr(reply, "may_act", True)
+        machine.handle_event(world.now, "confirm")
+
+    machine.handle_event(0, "probe")
+    applied_count, is_submitting = 0, False
+    while world.now < 2 * HOUR:
+        if world.now == HOUR:
+            link.loss, link.max_delay_seconds, applied_count = 0, 1, 0
+            commit_event(world, "resume")
+        elif world.now < HOUR and rng.random() < 1 / 300:
+            world.change_blocks(20)
+        elif world.now < HOUR and rng.random() < 1 / 300:
+            commit_event(world, rng.choice(["stop", "resume"]))
+        if world.now % 30 == 0 and not is_submitting:
+            machine.handle_event(world.now, "gradient")
+            is_submitting = machine.events == 0
+        elif is_submitting and OutcomeCode(machine.outcome_code).is_terminal:
+            applied_count, is_submitting = (
+                applied_count + (machine.outcome_code == OutcomeCode.APPLIED),
+                False,
+            )
+            machine.handle_event(world.now, "probe")
+        if machine.timer_time <= world.now:
+            for datagram in machine.handle_event(world.now, "timer").values():
+                transmit_datagram(world.deliver_request, 0, datagram, "host", send_replies)
+        world.run_for(1)
+    assert machine.lease_seconds and machine.version >= world.version - 5
+    assert applied_count >= 25

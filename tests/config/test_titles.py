@@ -1,0 +1,120 @@
+"""A title or footer that names no other zone changes neither the values nor the acceptance."""
+
+from pathlib import Path
+
+import pytest
+from hypothesis import HealthCheck, given, settings
+from hypothesis import strategies as st
+
+from fleetgrad.errors import InputError
+from tests.config.input_files import InputFiles
+
+TITLES = (Path(__file__).parent / "fixtures/titles.txt").read_text().splitlines()
+WORDS = sorted({word for title in TITLES for word in title.split() if not any(map(str.isdigit, word))})
+# A line with a time and a number in a row's fields is a row, so a generated line has at most one number.
+LINES = st.sampled_from(TITLES) | st.builds(
+    lambda words, separator, number: separator.join(words) + number,
+    st.lists(st.sampled_from(WORDS), min_size=1, max_size=8),
+    st.sampled_from([" ", ",", ";", ": "]),
+    st.sampled_from(["", " 4.2", ",45"]),
+)
+TARIFF, METERS = (
+    "start,price\n00:00,{}\n16:00,{}",
+    "meter,start,{}\na,2026-07-14 16:00,1\na,2026-07-14 17:00,2",
+)
+EVENTS = "start,end\n2026-07-13 16:00,2026-07-13 17:00"
+NAMEPLATES = (
+    "preferred_temperature,comfort_priority,floor_area,cooling_capacity,estimated_heat_loss,"
+    "estimated_capacitance\n23,1,150,7,0.25,12"
+)
+
+
+def assert_text_has_no_effect(files, title, footer):
+    def surround(table):
+        return "\n".join([*title, table, *footer])
+
+    assert files.read_prices(surround(TARIFF.format(0.1, 0.4)))[15:17, 0].tolist() == [0.1, 0.4]
+    assert files.read_event_hours(surround(EVENTS)) == [16]
+    assert files.read_floor_areas(surround(NAMEPLATES)) == [150]
+    tables = [surround(METERS.format("kwh").replace("\na,", f"\n{name},")) for name in ("m1", "m2")]
+    assert files.read_meters("\n".join(tables)).energy_kwh.tolist() == [[1, 2]] * 2
+    with pytest.raises(InputError, match="set price_unit"):
+        files.read_prices(surround(TARIFF.format(10, 40)))
+    with pytest.raises(InputError, match="no energy unit"):
+        files.read_meters(surround(METERS.format("value").replace("\na,", "\nm1,")))
+
+
+@pytest.mark.parametrize("first_index", range(0, len(TITLES), 10))
+def test_known_titles_and_footers_have_no_effect(tmp_path, first_index):
+    lines = TITLES[first_index : first_index + 10]
+    assert_text_has_no_effect(InputFiles(tmp_path), lines, lines)
+
+
+@pytest.mark.slow
+@settings(
+    deadline=None,
+    derandomize=True,
+    max_examples=60,
+    suppress_health_check=[HealthCheck.function_scoped_fixture],
+)
+@given(st.lists(LINES, max_size=6), st.lists(LINES, max_size=6))
+def test_generated_titles_and_footers_have_no_effect(tmp_path, title, footer):
+    assert_text_has_no_effect(InputFiles(tmp_path), title, footer)
+
+
+def test_timestamp_in_a_footer_names_no_zone_of_the_rows(tmp_path):
+    assert_text_has_no_effect(InputFiles(tmp_path), [], ["Generated 2026-07-15 09:00 UTC"])
+
+
+@pytest.mark.parametrize("template", ["All times are UTC\n{}", "{}\nAll times are UTC"])
+def test_other_zone_is_refused_until_the_option_is_set(tmp_path, template):
+    files = InputFiles(tmp_path)
+    for read_file, table in ((files.read_event_hours, EVENTS), (files.read_meters, METERS.format("kwh"))):
+        with pytest.raises(InputError, match=r"names the zone utc.*set `time_zone`"):
+            read_file(template.format(table))
+    assert files.read_event_hours(template.format(EVENTS), time_zone="UTC") == [10]
+    assert files.read_event_hours(template.format(EVENTS), time_zone="America/Denver") == [16]
+
+
+@pytest.mark.parametrize("row", ["19:00", "19:00,", "19:00,high", "19h,0.1", ",0.1", "midnight,0.1"])
+def test_damaged_last_row_is_not_a_footer(tmp_path, row):
+    with pytest.raises(InputError, match="line 4"):
+        InputFiles(tmp_path).read_prices(f"{TARIFF.format(0.1, 0.4)}\n{row}")
+
+
+@pytest.mark.parametrize("placeholder", ["########", "#VALUE!", "#N/A", "#REF!", "TBD", "NaT"])
+def test_last_row_with_a_placeholder_for_its_time_is_not_a_footer(tmp_path, placeholder):
+    with pytest.raises(InputError, match="line 4"):
+        InputFiles(tmp_path).read_prices(f"{TARIFF.format(0.1, 0.4)}\n{placeholder},0.2")
+    with pytest.raises(InputError, match="line 3"):
+        InputFiles(tmp_path).read_event_hours(f"{EVENTS}\n{placeholder},{placeholder}")
+
+
+@pytest.mark.parametrize("header", ["CT Ratio", "CTR", "Meter Constant", "Wandlerfaktor", "Mult", "Exponent"])
+def test_constant_column_that_scales_the_readings_is_refused(tmp_path, header):
+    with pytest.raises(InputError, match="unread columns may change the meaning"):
+        InputFiles(tmp_path).read_meters(
+            f"meter,start,kwh,{header}\na,2026-07-14 16:00,1,40\na,2026-07-14 17:00,2,40"
+        )
+
+
+@pytest.mark.parametrize(("unit", "factor"), [("Fr./kWh", 1), ("TL/MWh", 1000), ("grosz/kWh", 100)])
+def test_local_currency_names_need_no_option(tmp_path, unit, factor):
+    table = TARIFF.format(0.1 * factor, 0.4 * factor).replace("price", f"price ({unit})")
+    assert InputFiles(tmp_path).read_prices(table)[15:17, 0] == pytest.approx([0.1, 0.4])
+
+
+def test_events_with_unreadable_times_are_not_a_footer(tmp_path):
+    with pytest.raises(InputError, match="line 2"):
+        InputFiles(tmp_path).read_event_hours("start,end\nlundi 13 juillet 16h,lundi 13 juillet 17h")
+
+
+def test_rows_above_a_long_footer_are_not_dropped(tmp_path):
+    assert InputFiles(tmp_path).read_event_hours(EVENTS + "\nnote\n,\n" * 50) == [16]
+    with pytest.raises(InputError, match="line 3"):
+        InputFiles(tmp_path).read_event_hours(EVENTS + "\nnote" * 51)
+
+
+def test_meter_with_only_unreadable_numbers_is_not_a_footer(tmp_path):
+    with pytest.raises(InputError, match="line 4, kwh='1 Wh'"):
+        InputFiles(tmp_path).read_meters(METERS.format("kwh") + "\nb,2026-07-14 16:00,1 Wh")

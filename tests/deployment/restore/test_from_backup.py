@@ -1,0 +1,182 @@
+"""`backup restore PATH`: later changes are kept or named, and no version is reused."""
+
+import re
+import shutil
+import time
+from pathlib import Path
+
+import pytest
+
+from fleetgrad.coordinator.entries import Fenced
+from fleetgrad.deployment.restore import from_backup
+from fleetgrad.errors import InputError
+from fleetgrad.repository.errors import FencedError, RepositoryError
+from tests.deployment.restore.harness import lose_repository, read_files
+
+
+@pytest.mark.parametrize("options", [[], ["--allow-running-original"], ["--take-over"]])
+def test_later_changes_are_read_from_the_repository(cluster, options):
+    backup_directory = cluster.create_backup()
+    cluster.run_command("agents", "revoke", "a")
+    cluster.take_over()
+    cluster.run_command("training", "pause", "--reason", "poisoning")
+    expected_state, backup_files = cluster.read_state(), read_files(backup_directory)
+    repository_files = read_files(cluster.repository_url)
+    report = cluster.restore_backup(backup_directory, *options)
+    assert (cluster.read_state(), cluster.archive.state.operator_pause_reason) == (
+        expected_state,
+        "poisoning",
+    )
+    assert "missing" not in report["warning"] and (report["backup_version"], report["source_version"]) == (
+        1,
+        2**42,
+    )
+    cluster.run_command("agents", "revoke", "b")
+    assert (read_files(cluster.repository_url) != repository_files) == (
+        "--allow-running-original" not in options
+    )
+    assert read_files(backup_directory) == backup_files
+
+
+def test_later_takeover_on_another_machine_has_the_changes_of_a_restored_backup(cluster):
+    original_directory = cluster.directory
+    version = cluster.restore_backup(cluster.create_backup())["version"]
+    cluster.run_command("agents", "revoke", "a")
+    shutil.rmtree(cluster.root / "state", ignore_errors=True)
+    assert (version, cluster.take_over()["version"]) == (2**42, 2**42 + 2**26)
+    assert cluster.read_state()[0]["a"].is_revoked
+    cluster.open_cluster(original_directory)
+    with pytest.raises(FencedError):
+        cluster.upload_log()
+
+
+@pytest.mark.parametrize(
+    ("options", "message"),
+    [(["--hosts", "127.0.0.2,127.0.0.3,127.0.0.4"], "pass --take-over"), (["--repository", "new"], "omit")],
+)
+def test_restore_without_an_option_fences_nothing_if_it_may_be_a_test(cluster, monkeypatch, options, message):
+    monkeypatch.chdir(cluster.root)
+    monkeypatch.setattr(from_backup, "is_loopback_host", lambda host: host == "127.0.0.1")
+    backup_directory, files = cluster.create_backup(), read_files(cluster.root)
+    with pytest.raises(InputError, match=message):
+        cluster.restore_backup(backup_directory, *options)
+    assert read_files(cluster.root) == files
+
+
+@pytest.mark.parametrize("replaces_key", [False, True])
+def test_repaired_repository_names_the_cluster_that_was_restored_without_it(cluster, replaces_key):
+    backup_directory, options = cluster.create_backup(), ["--replace-server-key"] * replaces_key
+    path = max(read_files(Path(cluster.repository_url, "log")))
+    path.rename(cluster.root / "object")
+    fork = cluster.restore_backup(backup_directory, *options)
+    (cluster.root / "object").rename(path)
+    shutil.rmtree(cluster.root / "state")
+    if replaces_key:
+        with pytest.raises(InputError, match="replaced this server key"):
+            cluster.take_over()
+    report = cluster.take_over(*options)
+    assert fork["repository"] in report["warning"] and report["version"] == fork["version"] + 2**26
+    Path(cluster.repository_url, key := f"forks/{fork['version']}").write_text("{}")
+    with pytest.raises(RepositoryError, match=key):
+        cluster.take_over()
+
+
+def test_test_of_a_forked_cluster_records_nothing_in_the_old_repository(cluster):
+    backup_directory, url = cluster.create_backup(), Path(cluster.repository_url)
+    url.rename(cluster.root / "unmounted")
+    cluster.restore_backup(backup_directory)
+    assert [fork.url for fork in cluster.archive.state.forks] == [str(url)]
+    files = read_files((cluster.root / "unmounted").rename(url))
+    cluster.restore_backup(cluster.create_backup("fork"), "--allow-running-original")
+    assert (cluster.archive.state.forks, read_files(url)) == ((), files)
+
+
+@pytest.mark.parametrize("fault", ["unreachable", "damaged"])
+def test_unreadable_later_changes_are_announced(cluster, fault):
+    backup_directory = cluster.create_backup()
+    cluster.run_command("agents", "revoke", "a")
+    cluster.run_command("agents", "quarantine", "b")
+    if fault == "damaged":
+        (path := max(read_files(Path(cluster.repository_url, "log")))).unlink()
+    else:
+        lose_repository(cluster)
+    with pytest.raises(RepositoryError):
+        cluster.restore_backup(backup_directory, "--take-over")
+    report = cluster.restore_backup(backup_directory)
+    assert f"every change after {report['backup_time']} is missing" in report["warning"]
+    assert (path.name if fault == "damaged" else cluster.repository_url) in report["warning"]
+    assert cluster.read_state()[0]["a"].is_revoked == (fault == "damaged")
+    (path := cluster.root / "new.csv").write_text("name\nnew")
+    with pytest.raises(InputError, match="may have a key that the restore"):
+        cluster.run_command("agents", "enrol", path, "--output-directory", cluster.root / "keys")
+
+
+def test_takeover_from_a_survivor_adds_its_unarchived_entries_to_the_repository(cluster):
+    cluster.uploads_log, original_directory = False, cluster.directory
+    cluster.run_command("agents", "revoke", "a")
+    cluster.append_body(Fenced("an interrupted takeover"))
+    cluster.restore_backup(cluster.create_backup(), "--take-over")
+    cluster.take_over()
+    assert cluster.read_state()[0]["a"].is_revoked and not cluster.archive.state.fence_reason
+    cluster.uploads_log = True
+    cluster.open_cluster(original_directory)
+    with pytest.raises(FencedError):
+        cluster.upload_log()
+
+
+@pytest.mark.parametrize("options", [[], ["--take-over"]])
+def test_backup_of_a_replaced_cluster_is_refused(cluster, options):
+    cluster.change_weights()
+    backup_directory = cluster.create_backup()
+    cluster.take_over()
+    with pytest.raises(InputError, match="restore from that repository"):
+        cluster.restore_backup(backup_directory, *options)
+
+
+@pytest.mark.parametrize("evidence", ["record", "clock"])
+def test_repeated_restores_of_one_backup_reuse_no_version(cluster, advance_clock, evidence):
+    lose_repository(cluster)
+    backup_directory = cluster.create_backup()
+    for index in range(3):
+        cluster.commit_version()
+        state = cluster.archive.state
+        advance_clock(-7200 if evidence == "record" else 1)
+        if evidence == "clock":  # as on another machine
+            shutil.rmtree(cluster.root / "state", ignore_errors=True)
+        report = cluster.restore_backup(shutil.copytree(backup_directory, cluster.root / f"copy-{index}"))
+        assert state.version + 10**6 < report["version"] < 2**53
+        assert evidence == "clock" or state.repository.url in report["warning"]
+
+
+def test_clock_before_the_creation_or_the_last_restore_reuses_no_version(cluster, monkeypatch):
+    max_version = int(time.time() * 1000)  # that of a restore by release 0.7.0
+    for index, unix_time in enumerate([60.0, time.time() + 2 * 86_400, time.time()]):
+        monkeypatch.setattr(time, "time", lambda unix_time=unix_time: unix_time)
+        lose_repository(cluster)
+        version = cluster.restore_backup(cluster.create_backup(f"backup-{index}"))["version"]
+        assert version >= max_version + 2**26
+        max_version = version
+
+
+@pytest.mark.parametrize("is_takeover", [False, True])
+def test_replaced_server_key_does_not_silently_return(cluster, is_takeover):
+    backup_directory, leaked_key = cluster.create_backup(), cluster.public_key
+    cluster.restore_backup(backup_directory, "--replace-server-key", *["--take-over"] * is_takeover)
+    with pytest.raises(InputError, match=r"replaced th\w+ server key"):
+        cluster.restore_backup(backup_directory)
+    cluster.restore_backup(backup_directory, "--replace-server-key")
+    assert cluster.public_key != leaked_key
+
+
+def test_restore_needs_no_writable_state_directory(cluster):
+    (cluster.root / "state").touch()
+    lose_repository(cluster)
+    assert cluster.restore_backup(cluster.create_backup())["backup_version"] == 1
+
+
+@pytest.mark.parametrize("url", ["s3://bucket/path", "gs://bucket", "https://host/path"])
+def test_backup_is_never_written_to_a_url(cluster, monkeypatch, url):
+    monkeypatch.chdir(cluster.root)
+    with pytest.raises(InputError, match=re.escape("not a URL")):
+        cluster.run_command("backup", "create", url)
+    assert list(cluster.root.glob("*:")) == []

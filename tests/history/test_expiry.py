@@ -1,0 +1,74 @@
+"""The checker accepts the answers for an expired sequence number, but only once it can have expired."""
+
+import pytest
+
+from fleetgrad.protocol.messages import OutcomeCode
+from fleetgrad.simulation.history.events import RecordedSubmission, ReplyReceived, RequestSent
+from tests.history.records import (
+    DIGEST,
+    MAX_VERSION_LAG,
+    create_fetch,
+    create_log,
+    create_record,
+    create_round,
+    list_violations,
+)
+
+APPLIED, STALE, CONFLICT = OutcomeCode.APPLIED, OutcomeCode.STALE, OutcomeCode.CONFLICT
+PENDING, UNKNOWN = OutcomeCode.PENDING, OutcomeCode.UNKNOWN
+COMMITTED, FINAL = "outcome_committed", "outcome_final"
+LAST_VERSION = 5
+
+
+def create_aged_log(paused_round_count):
+    """Versions 1 and 2 apply the numbers 1 and 5 of agent a. The rest precede the paused rounds."""
+    records = [create_record(1), create_record(5)]
+    records += [create_record(index, agent_index=2, base_version=index + 1) for index in (1, 2, 3)]
+    rounds = [create_round(index, index + 1, record) for index, record in enumerate(records)]
+    return create_log(*rounds, *(create_round(len(rounds) + i, 0) for i in range(paused_round_count)))
+
+
+def create_answers(sequence, base_version, codes):
+    """Return one exchange for each of `codes`, from time 10 on."""
+    events = []
+    for time, code in enumerate(codes, 10):
+        submission = RecordedSubmission(sequence, DIGEST.hex(), base_version)
+        subjects = (None, ((sequence, DIGEST.hex()),)) if code == UNKNOWN else (submission, ())
+        outcome = sequence, code, int(code == APPLIED)
+        events.append(RequestSent(time, "a", 1, 0, None, *subjects))
+        events.append(ReplyReceived(time + 0.5, "a", 1, MAX_VERSION_LAG, (outcome,), None))
+    return events
+
+
+EXPIRED_CASES = {
+    "unused number in a gap": (509, 3, LAST_VERSION, [CONFLICT, UNKNOWN], [COMMITTED, FINAL]),
+    "stale submission in a gap": (509, 3, 0, [CONFLICT, STALE], [COMMITTED, FINAL]),
+    "retry of a pruned decision": (1020, 1, 0, [APPLIED, STALE], [FINAL]),
+    "query of a pruned decision": (1020, 1, 0, [APPLIED, UNKNOWN], [FINAL]),
+}
+
+
+@pytest.mark.parametrize("name", EXPIRED_CASES)
+def test_expiry_is_accepted_only_from_its_first_possible_round(name):
+    round_count, sequence, base_version, codes, expected = EXPIRED_CASES[name]
+    events, log = create_answers(sequence, base_version, codes), create_aged_log(round_count)
+    assert list_violations(events, log) == []
+    assert list_violations(events, create_aged_log(round_count - 1)) == expected
+    # This reply shows that the log was still young after those answers.
+    assert list_violations(events + create_fetch(20, 21, LAST_VERSION - 1), log) == expected
+
+
+@pytest.mark.parametrize(
+    ("sequence", "base_version", "codes", "expected"),
+    [
+        pytest.param(6, LAST_VERSION, [CONFLICT], [COMMITTED], id="number above every decided one"),
+        pytest.param(0, 0, [STALE], [COMMITTED], id="number below every decided one"),
+        pytest.param(3, LAST_VERSION, [STALE], [COMMITTED], id="base version that is not stale"),
+        pytest.param(1, 0, [CONFLICT], [FINAL], id="conflict for the applied bytes"),
+        pytest.param(3, LAST_VERSION, [CONFLICT, PENDING], [FINAL], id="pending after the refusal"),
+        pytest.param(1, 0, [OutcomeCode.REVOKED], [FINAL], id="revoked without a revocation"),
+        pytest.param(3, 0, [APPLIED], [COMMITTED], id="acknowledgement without a decision"),
+    ],
+)
+def test_age_excuses_no_other_answer(sequence, base_version, codes, expected):
+    assert list_violations(create_answers(sequence, base_version, codes), create_aged_log(1100)) == expected

@@ -1,0 +1,61 @@
+"""Open bugs that tasks which the learner was not tuned on have shown."""
+
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from fleetgrad.config.scenario import load_scenario
+from fleetgrad.learning.defence.majority import MAX_QUIET_CORRECTION, update_correction
+from fleetgrad.simulation.runner import simulate_scenario
+
+DIRECTORY = Path(__file__).parents[2] / "scenarios" / "wrong_simulator"
+pytestmark = pytest.mark.slow
+
+
+def simulate(name, *overrides):
+    return simulate_scenario(load_scenario(DIRECTORY / f"{name}.toml", overrides), 1).report
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-1: the simulator outvotes two fifths")
+def test_two_fifths_of_an_honest_fleet_keep_the_return_of_a_constant_action():
+    report = simulate("reversed_mixer", "hours=0.2", "environment.options.reversed_share=0.4")
+    (group,) = (group for group in report.groups if group.group == "reverse_acting")
+    assert group.final_return > group.thermostat_return - 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-2: a fifth starts a correction")
+def test_a_fifth_cannot_overrule_a_simulator_that_only_lacks_noise():
+    options = "fleet.attack_options.dissent_shift=3"
+    report = simulate("volatile_mixer", "hours=0.25", "fleet.attack=veto", options)
+    assert report.mean_diagnostics["simulator_correction"] < 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-5: a fifth lowers the median dissent")
+def test_a_fifth_cannot_end_a_correction_that_the_honest_rows_sustain():
+    def run_vote(veto_count):
+        rng, correction = np.random.default_rng(0), 1.0
+        for _ in range(300):
+            projections = rng.normal(0.14, 0.2, (500, 2))  # a dissent of 0.7 standard deviations
+            projections[:veto_count] = -1
+            correction = update_correction(correction, projections, np.zeros(3), np.full(2, 0.2))
+        return correction
+
+    if run_vote(veto_count=0) < 0.9:
+        pytest.fail("the honest rows alone must sustain the correction")
+    assert run_vote(veto_count=100) > MAX_QUIET_CORRECTION
+
+
+@pytest.mark.xfail(run=False, reason="attack-6: the learner follows a bias of all fitted models (200 CPU s)")
+def test_bias_of_all_fitted_models_keeps_nine_tenths_of_the_gain():
+    overrides = ["seed=8811", "hours=0.5", "policy.hidden_sizes=[64, 64]", "evaluation.episode_count=1000"]
+    overrides += ["fleet.online_count=1500", "fleet.enrolled_count=3000"]
+
+    def measure_gain(mass_factor):
+        bias = f"environment.fitted_mass_factor={mass_factor}"
+        report = simulate_scenario(
+            load_scenario(DIRECTORY.parent / "year.toml", [*overrides, bias]), 1
+        ).report
+        return report.final_return - report.thermostat_return
+
+    assert measure_gain(mass_factor=3) > 0.9 * measure_gain(mass_factor=1)

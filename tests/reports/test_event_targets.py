@@ -1,0 +1,126 @@
+"""`event_kw` counts an event only for the devices that it called. Each acting one sheds 1 kW."""
+
+from dataclasses import replace
+from datetime import UTC
+
+import numpy as np
+import pytest
+from safetensors.numpy import load, save
+
+from fleetgrad.config.environment import FileFormat
+from fleetgrad.envs.buildings.calendar import Calendar, read_calendar
+from fleetgrad.reports.rollout.arms import find_experiment
+from fleetgrad.reports.rollout.calendars import CommittedCalendar
+from fleetgrad.reports.rollout.readings import MeterReadings
+from fleetgrad.reports.rollout.report import create_report
+from tests.config.input_files import InputFiles
+from tests.reports.meters import STARTS, Change
+
+NAMES = [f"d{index}" for index in range(120)]
+IS_NORTH, IS_ACTING = np.arange(120) < 40, np.random.default_rng(0).random(120) < 0.5
+LABELS = {
+    name: [(0, {"name": name, "region": region, "type": "house", "feeder": feeder})]
+    for name, (region, feeder) in zip(NAMES, [("north", "1")] * 40 + [("south", "2")] * 80, strict=True)
+}
+
+
+def create_calendar(directory, header, values, **settings):
+    """The events are at 16:00 on consecutive days."""
+    rows = (f"\n2026-07-{13 + day} 16:00,2026-07-{13 + day} 17:00,{text}" for day, text in enumerate(values))
+    text, file_format = f"start,end,{header}{''.join(rows)}", FileFormat(**settings)
+    config = InputFiles(directory, "UTC").create_config("events_file", text, events_format=file_format)
+    return config, Calendar.from_arrays(load(save(read_calendar(config).to_arrays())))
+
+
+def report_events(calendar, calls, earlier_calendars=(), labels=LABELS):
+    energies = np.random.default_rng(0).normal(3, 0.02, (120, 48)) + np.repeat([0, 4], 24)
+    for day, is_called in enumerate(calls):
+        energies[IS_ACTING & is_called, 24 * day + 16] -= 1
+    history = {name: [Change(0, bool(acts), 0.5)] for name, acts in zip(NAMES, IS_ACTING, strict=True)}
+    readings = MeterReadings(NAMES, STARTS[:48], 3600, energies.astype(np.float32))
+    experiment = find_experiment(history, NAMES, STARTS[0], STARTS[48])
+    return create_report(readings, experiment, UTC, *calendar, earlier_calendars, labels)
+
+
+def assert_full_shed(report):
+    effect = report.metrics["event_kw"]
+    assert (effect.difference.low, effect.difference.high) == pytest.approx((-1, -1), abs=0.04)
+    assert effect.is_reliable
+
+
+@pytest.mark.parametrize(
+    ("header", "values", "settings", "calls"),
+    [
+        ("region", ["north", "south"], {}, [IS_NORTH, ~IS_NORTH]),
+        ("region", ["north", "south"], {"ignored_columns": ("region",)}, [IS_NORTH, ~IS_NORTH]),
+        ("region", ["north", "south"], {"select": {"region": "north"}}, [IS_NORTH]),
+        ("Region Name", ["NORTH", "North"], {}, [IS_NORTH, IS_NORTH]),
+        ("region", ["all", "south"], {}, [True, ~IS_NORTH]),
+        ("region", ["north; south", ""], {}, [True, True]),
+        ("region", ["All regions", "all devices"], {}, [True, True]),
+        ("Feeder No", ["1", "1"], {}, [IS_NORTH, IS_NORTH]),
+        ("feeder_number", ["1", "2"], {}, [IS_NORTH, ~IS_NORTH]),
+        ("notes", ["wind from the north", ""], {"ignored_columns": ("notes",)}, [True, True]),
+        ("region,type", ["north,house", "south,house"], {}, [IS_NORTH, ~IS_NORTH]),
+        ("device_ids", [";".join(NAMES[:40])], {}, [IS_NORTH]),
+        ("type,notes", ["emergency,hot", "emergency,hotter"], {}, [True, True]),
+    ],
+    ids=range(13),
+)
+def test_event_counts_only_for_the_called_devices(tmp_path, header, values, settings, calls):
+    report = report_events(create_calendar(tmp_path, header, values, **settings), calls)
+    assert_full_shed(report)
+    assert [warning.split(":")[0] for warning in report.warnings] == ["no cost"]
+
+
+def test_device_is_called_by_the_label_that_it_had_at_the_start(tmp_path):
+    labels = {name: [*changes, (STARTS[24], {"region": "north"})] for name, changes in LABELS.items()}
+    calendar = create_calendar(tmp_path, "region", ["north", "north"])
+    assert_full_shed(report_events(calendar, [IS_NORTH, True], labels=labels))
+
+
+@pytest.mark.parametrize(
+    ("header", "values"),
+    [
+        ("area", ["north", "north"]),
+        ("feeder", ["F1", "F2"]),
+        ("circuit", ["F1", "F2"]),
+        ("region", ["all but the hospitals"] * 2),
+        ("group", ["All houses"] * 2),
+        ("program", ["North DR", "South DR"]),
+        ("notes", ["North only", "hot"]),
+    ],
+)
+def test_target_without_a_label_makes_the_metric_unreliable(tmp_path, header, values):
+    report = report_events(create_calendar(tmp_path, header, values), [IS_NORTH])
+    assert not report.metrics["event_kw"].is_reliable
+    assert f"column {header} may select devices" in report.warnings[0]
+
+
+def test_earlier_job_that_did_not_store_its_targets_is_unreliable(tmp_path):
+    config, calendar = create_calendar(tmp_path, "region", ["north"], ignored_columns=("region",))
+    report = report_events((config, replace(calendar, event_records=None)), [IS_NORTH])
+    assert not report.metrics["event_kw"].is_reliable
+
+
+def test_event_that_called_too_few_meters_has_no_metric(tmp_path):
+    report = report_events(create_calendar(tmp_path, "device", ["d1", "d999"]), [])
+    assert "event_kw" not in report.metrics
+    assert "device='d999', which no device has" in report.warnings[0]
+    assert "each group needs 10" in report.warnings[1]
+
+
+@pytest.mark.parametrize(
+    ("header", "values", "update_hour"),
+    [
+        ("status", ["active", "cancelled"], 39),
+        ("status", ["active", "cancelled"], 40),
+        ("status", ["active"], 39),
+        ("cancelled_at", ["", "2026-07-14 15:00"], 60),
+    ],
+)
+def test_event_that_was_cancelled_before_its_start_does_not_count(tmp_path, header, values, update_hour):
+    earlier = CommittedCalendar(*create_calendar(tmp_path, "status", ["active"] * 2), STARTS[update_hour])
+    report = report_events(create_calendar(tmp_path, header, values), [True], [earlier])
+    assert_full_shed(report)
+    assert [warning.split(":")[0] for warning in report.warnings] == ["no cost"]

@@ -1,0 +1,73 @@
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from fleetgrad.errors import InputError
+from fleetgrad.repository.errors import UnreachableRepositoryError
+from fleetgrad.repository.stores import normalize_url, open_store
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("s3://bucket", "s3://bucket"),
+        (" S3://bucket/a/b.c/ ", "s3://bucket/a/b.c"),
+        ("/mnt/a/../log/", "/mnt/log"),
+        ("file:///mnt/my%20log", "/mnt/my log"),
+        ("/mnt/log-12:30", "/mnt/log-12:30"),
+    ],
+)
+def test_url_is_normalized(text, expected):
+    assert normalize_url(text) == expected
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        *("", "gs://bucket/a", "https://host/bucket", "file://host/a", "host:/export"),
+        *("s3://", "s3:/bucket", "s3:bucket", "s3://bucket/../a", "s3://host:9000/bucket"),
+        *("s3://key:password@bucket/a", "s3://bucket/a?key=password", "ftp://user:password@host"),
+    ],
+)
+def test_invalid_url_is_refused_without_repeating_credentials(text):
+    with pytest.raises(InputError, match="repository URL") as caught:
+        normalize_url(text)
+    assert "password" not in str(caught.value)
+
+
+@pytest.mark.parametrize("kind", ["directory", "s3"])
+def test_exactly_one_concurrent_writer_creates_an_object(kind, request, tmp_path):
+    store = open_store(request.getfixturevalue("minio").url if kind == "s3" else str(tmp_path / "store"))
+    assert (store.list_names(""), store.read_object("top"), store.has_object("top")) == ([], None, False)
+    assert store.create_object("top", b"")
+    barrier = threading.Barrier(6)
+
+    def create_object(key, writer_index):
+        barrier.wait()
+        return store.create_object(key, bytes([writer_index]) * 20_000)
+
+    with ThreadPoolExecutor(6) as executor:
+        for key in (f"a/b/{index}" for index in range(10)):
+            results = list(executor.map(create_object, [key] * 6, range(6)))
+            assert sum(results) == 1
+            assert store.read_object(key) == bytes([results.index(True)]) * 20_000
+    assert (sorted(store.list_names("")), store.list_names("a")) == (["a", "top"], ["b"])
+    assert sorted(store.list_names("a/b")) == list("0123456789")
+    assert (store.read_object("top"), store.has_object("top")) == (b"", True)
+
+
+def test_stopped_server_is_unreachable_and_not_empty(minio):
+    store = open_store(minio.url)
+    with pytest.raises(UnreachableRepositoryError, match="NoSuchBucket"):
+        open_store("s3://absent-bucket/a").list_names("")
+    minio.kill_process()
+    for method in (store.read_object, store.has_object, store.list_names):
+        with pytest.raises(UnreachableRepositoryError, match=minio.url):
+            method("a")
+
+
+def test_log_object_does_not_recreate_an_absent_directory(tmp_path):
+    with pytest.raises(UnreachableRepositoryError):
+        open_store(str(tmp_path / "mount")).create_object("log/0", b"")
+    assert not list(tmp_path.iterdir())

@@ -1,0 +1,62 @@
+"""Searching the device table gives the pages of a scan of the archive."""
+
+import itertools
+import os
+
+from fleetgrad.bench.soak_study.rounds import RoundGenerator
+from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.coordinator.entries import Device, Enrolment, Genesis, Revocation
+from fleetgrad.coordinator.state import create_entry
+from fleetgrad.server.admin import api
+from fleetgrad.server.admin.monitoring.round_statistics import EMPTY_CENSUS, RoundStatistics
+from fleetgrad.server.admin.queries.device_queries import query_devices
+from fleetgrad.server.admin.queries.device_requests import search_devices
+from fleetgrad.server.devices import columns
+from fleetgrad.server.devices.summary import create_label_census, summarize_rollout
+from fleetgrad.server.devices.table import DeviceTable
+from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive_schema import IN_MEMORY
+from tests.coordinator.harness import SPEC, Coordinator
+from tests.server.devices.harness import Replica
+
+LABEL_SETS = [{}, {"site": "a"}, {"site": "b", "model": "x"}, {"model": "x", "site": "a"}, {"site": "none"}]
+
+
+def test_pages_by_label_and_revocation_equal_those_of_the_archive(tmp_path):
+    coordinator = Coordinator(0)
+    archive, replica = coordinator.archive, Replica(tmp_path, coordinator, 0)
+    coordinator.commit(Enrolment([Device(f"device-{i}", bytes(32), LABEL_SETS[i % 4]) for i in range(40)]))
+    coordinator.commit(Enrolment([Device("device-3", bytes(32), {"site": "b"})]))
+    coordinator.commit(Revocation(list(range(2, 40, 3))))
+    replica.update_table()
+    match_count = 0
+    for arguments in itertools.product(LABEL_SETS, (False, True), (0, 7, 40), (1, 4, 100)):
+        query = api.ListDevices(*arguments)
+        with replica.table.open_view(1.0) as view:
+            names = [device.name for device in search_devices(query, archive, view)]
+        assert names == [device.name for device in query_devices(archive, query)]
+        match_count += len(names)
+    assert match_count > 200
+
+
+def test_census_of_the_table_gives_the_statistics_of_the_archive(tmp_path, monkeypatch):
+    monkeypatch.setattr(columns, "CHUNK_ROW_COUNT", 16)
+    config = CoordinatorConfig(target_round_size=20, min_active_agents=40)
+    archive = Archive(IN_MEMORY)
+    archive.append_entries([create_entry(None, Genesis(b"{}", SPEC, config), 0.0)])
+    labels = [{"model": str(i % 3), "serial": str(i)} | ({"site": "a"} if i % 2 else {}) for i in range(100)]
+    devices = [Device(f"d{i}", os.urandom(32), labels[i]) for i in range(100)]
+    for body in (Enrolment(devices), Revocation(list(range(1, 100, 7)))):
+        archive.append_entries([create_entry(archive.state, body, 0.0)])
+    generator = RoundGenerator(archive, 0, 100)
+    archive.append_entries([generator.create_round(is_paused=False) for _ in range(5)])
+    table = DeviceTable(tmp_path, "", "a", {"a": 0})
+    table.follow_log(archive)
+    with table.open_view(1.0) as view:
+        summary = summarize_rollout(archive, view)
+        summary.labels = [label for label in summary.labels if label.key != "serial"]
+        census = create_label_census(view, summary)
+    statistics, expected = RoundStatistics(), RoundStatistics().update_snapshot(archive)
+    assert statistics.update_snapshot(archive, EMPTY_CENSUS).labels == []
+    assert statistics.update_snapshot(archive, census).labels == expected.labels
+    assert len(expected.labels) == 4 and all(label.outcome_counts for label in expected.labels)
