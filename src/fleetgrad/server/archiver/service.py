@@ -30,6 +30,7 @@ from fleetgrad.server.archiver.peer_copy import ArchiveFileServer
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.server.connections import create_document_response, create_local_etcd_client
 from fleetgrad.server.replica_history import create_replica_history
+from fleetgrad.server.timeline import log_phase
 from fleetgrad.storage.archive import Archive, ChainError
 from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
 from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION
@@ -246,10 +247,16 @@ class Archiver:
                     break
                 await self._append_entries(entries)
 
+    def _write_entries(self, entries: Sequence[bytes]) -> None:
+        with log_phase("write_archive", -1, entry_bytes=sum(map(len, entries))) as fields:
+            self._archive.append_entries(entries)
+            if state := self._archive.entries.state:
+                fields["round_index"] = state.round_index - 1
+
     async def _append_entries(self, entries: Sequence[bytes]) -> None:
         """Apply `entries` up to the first invalid one, for which `ChainError` is raised."""
         try:
-            await self._use_archive(lambda: self._archive.append_entries(entries))
+            await self._use_archive(lambda: self._write_entries(entries))
         except (sqlite3.OperationalError, PrunedHistoryError):
             raise
         except Exception as error:  # An invalid entry can fail in any decoder or table constraint.

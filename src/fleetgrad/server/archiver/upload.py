@@ -44,6 +44,7 @@ from fleetgrad.server.repository_contact import RepositoryContact, get_boot_time
 from fleetgrad.server.repository_setup import describe_deployment, is_copied_cluster
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.server.server_keys import list_repository_keys
+from fleetgrad.server.timeline import log_phase
 from fleetgrad.storage.archive import Archive, open_replica_archive
 from fleetgrad.storage.commit_log import EtcdError, TrimmedError
 from fleetgrad.storage.snapshot_parts import create_uploader
@@ -106,8 +107,9 @@ class _UploadThread:
 
     def upload_segment(self, link: RepositoryLink, confirms: bool) -> tuple[int, bool]:
         """Return the stored index, and whether this archiver wrote the last object."""
-        uploader = self._get_uploader(link)
-        uploader.upload_segment(self._read_archive())
+        uploader, archive = self._get_uploader(link), self._read_archive()
+        with log_phase("upload_segment", archive.state.round_index - 1):
+            uploader.upload_segment(archive)
         return uploader.confirm_upload() if confirms else uploader.stored_index, uploader.is_last_writer
 
     def close_previous_repository(self, change_index: int) -> None:

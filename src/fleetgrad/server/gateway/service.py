@@ -30,6 +30,7 @@ from fleetgrad.server.gateway.peer_api import (
     GatewayStatus,
 )
 from fleetgrad.server.gateway.time_slice import RowTimer, count_slice_rows
+from fleetgrad.server.timeline import log_phase
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
 
 CONFIRMATION_INTERVAL_SECONDS = 0.06
@@ -101,7 +102,8 @@ class GatewayService:
     def _advance_gateway(self) -> None:
         self._gateway.round_close_time = self._follower.clock.close_time * self._time_scale
         self._contacts.record_head(self._follower.state.head_index)
-        self._due_batches.put_nowait(self._gateway.apply_entries())
+        with log_phase("apply_entries", self._follower.state.round_index - 1):
+            self._due_batches.put_nowait(self._gateway.apply_entries())
 
     def _admit_arrivals(self, arrivals: Arrivals) -> None:
         self._gateway.admit_arrivals(arrivals, sends_cookies=self._refusal_reason is None)
@@ -127,7 +129,9 @@ class GatewayService:
     async def _answer_due_exchanges(self) -> None:
         """A large round's acknowledgements take long enough to make the learner's next pull time out."""
         while True:
-            await self._answer_in_slices(await self._due_batches.get(), may_queue=False)
+            batch = await self._due_batches.get()
+            with log_phase("acknowledge", self._follower.state.round_index - 1, row_count=len(batch)):
+                await self._answer_in_slices(batch, may_queue=False)
 
     async def _answer_in_slices(self, batch: Exchanges, may_queue: bool) -> None:
         skipped = batch[:0]
@@ -260,9 +264,11 @@ class GatewayService:
         first_arrival = self._arrival_counts.get(query.omits_pull_id, 0)
         if query.pull_id:
             self._arrival_counts = {query.pull_id: self._gateway.pending.arrival_count}
-        return create_document_response(
-            self._gateway.list_candidates(query.span, query.block_index, first_arrival)
-        )
+        phase = "serve_early_pull" if query.pull_id else "serve_pull"
+        with log_phase(phase, query.span.last_round, host=request.host) as fields:
+            candidates = self._gateway.list_candidates(query.span, query.block_index, first_arrival)
+            fields["row_count"] = len(candidates)
+            return create_document_response(candidates)
 
     async def _serve_status(self, request: web.Request) -> web.Response:
         reason = self._refusal_reason or RefusalReason.CATCHING_UP

@@ -12,6 +12,7 @@ import msgspec
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.state import State
 from fleetgrad.server.gateway.peer_api import CANDIDATES_PATH, CURSOR_HEADER, CandidateQuery
+from fleetgrad.server.timeline import log_phase
 
 DEFAULT_WAIT_SECONDS = 0.4
 SUSPECTED_WAIT_SECONDS = 0.1
@@ -121,7 +122,11 @@ class CandidateCollector:
             query = msgspec.structs.replace(query, omits_pull_id=early_query.pull_id)
         else:
             candidates = []
-        candidates = candidates + (await fetch_candidates(self._session, url, query))[0]
+        with log_phase(
+            "early_pull" if query.pull_id else "pull", self._pulled_round_index, url=url
+        ) as fields:
+            candidates = candidates + (await fetch_candidates(self._session, url, query))[0]
+            fields["row_count"] = len(candidates)
         if query.pull_id:
             self._early_responses[url] = query, candidates
         return candidates

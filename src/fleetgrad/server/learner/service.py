@@ -29,6 +29,7 @@ from fleetgrad.server.learner.candidates import CandidateCollector
 from fleetgrad.server.learner.mirror import PendingMirror, estimate_round_size
 from fleetgrad.server.learner.worker import StepError, StepWorker
 from fleetgrad.server.round_clock import get_round_wall_seconds
+from fleetgrad.server.timeline import log_phase
 from fleetgrad.storage.commit_log import CommitLog, EtcdError, TrimmedError
 
 MAX_STANDBY_ROUND_SHARE = 0.5
@@ -183,7 +184,7 @@ class LearnerService:
     async def _close_round(self, election: Election, worker: StepWorker) -> None:
         """Commit the open round, or return once that needs a new attempt or another replica."""
         times = _CloseTimes(self._follower.clock.close_time, time.monotonic())
-        commit = worker.create_commit()
+        round_index, commit = self._follower.state.round_index, worker.create_commit()
         action_result: object = None
         while _may_commit(election):
             action = await self._wait_for_worker(worker.resume_commit(commit, action_result))
@@ -199,7 +200,9 @@ class LearnerService:
                 self._follower.refresh_state()
                 if self._follower.clock.get_earliest_close_time(self._follower.state) > time.monotonic():
                     return  # another learner has just closed the round that was due
-            action_result = await self._perform_action(election, action, times)
+            close_time = time.time() - (time.monotonic() - times.due_time)
+            with log_phase(type(action).__name__, round_index, close_time=close_time):
+                action_result = await self._perform_action(election, action, times)
 
     async def _perform_action(self, election: Election, action: Action, times: _CloseTimes) -> object:
         match action:

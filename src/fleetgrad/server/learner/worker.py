@@ -18,6 +18,7 @@ from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.coordinator.state import State
 from fleetgrad.errors import FleetgradError
 from fleetgrad.learning.interface import GradientBatch, IncrementalLearner, Learner, StepContext, StepResult
+from fleetgrad.server.timeline import log_phase
 from fleetgrad.storage.archive import open_replica_archive
 from fleetgrad.storage.history import HistorySource
 
@@ -65,7 +66,10 @@ class _GuardedLearner:
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
         try:
-            with self._record_failure(context):
+            with (
+                self._record_failure(context),
+                log_phase("compute_step", context.round_index, row_count=len(batch.agent_indexes)),
+            ):
                 return self._learner.compute_step(context, batch)
         except sqlite3.DatabaseError:
             raise
@@ -123,7 +127,8 @@ class StepWorker:
     def _prepare_step(self) -> None:
         self._early_rows = None
         self._archive.refresh_state()
-        self._learner.prepare_step(create_step_context(self._archive))
+        with log_phase("prepare_step", self._archive.state.round_index):
+            self._learner.prepare_step(create_step_context(self._archive))
         seconds = time.monotonic() - self._preparation_start_time
         # One long preparation is no sign of load: it may have spanned a pause of the process.
         self.last_preparation_seconds, self._previous_seconds = min(seconds, self._previous_seconds), seconds
@@ -135,7 +140,8 @@ class StepWorker:
     def _prepare_rows(self, candidates: list[Candidate]) -> None:
         self._archive.refresh_state()
         if self._incremental_learner:
-            with _log_preparation_failure(self._archive.state.version):
+            state = self._archive.state
+            with _log_preparation_failure(state.version), log_phase("prepare_rows", state.round_index):
                 self._early_rows = prepare_early_rows(
                     self._archive, self._incremental_learner, candidates, self.slots
                 )
@@ -149,4 +155,7 @@ class StepWorker:
 
     def _resume_commit(self, commit: RoundCommit, action_result: object) -> Action | Round | None:
         self._archive.refresh_state()
-        return resume_commit(commit, action_result)
+        with log_phase("resume_commit", self._archive.state.round_index) as fields:
+            action = resume_commit(commit, action_result)
+            fields["next_action"] = type(action).__name__
+        return action
