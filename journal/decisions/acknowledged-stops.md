@@ -39,3 +39,26 @@ A later review changed one rule at a time, 14 in all, and ran the tests. The pro
 It missed an early expiry, an expiry by the wall clock, a crash without a gap, and the grants of a lost cluster, because random steps rarely leave a device offline for a lease that no table has.
 `test_offline_devices_are_counted_until_their_lost_leases_expire` ends each history that way, and catches those four.
 No test caught coverage that is merged before the end of a pass; `test_incomplete_pass_over_the_pages_of_a_peer_hides_no_device` does now. The tests of `StopTokens` catch a token of another cluster.
+
+## The exact rules of 0.8.0
+
+| Firmware | Acknowledges | Otherwise counts |
+|---|---|---|
+| 0.8.0 | At once | Until its last lease ends |
+| 0.6.0, 0.7.0 | With its request after it has seen a later version. Never once it is revoked | For 96 hours after its last lease |
+| 0.5.0 | The same | Without a limit |
+| Earlier | Never | Without a limit |
+
+A gateway records each lease before it sends it, and replicas exchange these records. A device without a lease is therefore not counted, unless records may be missing:
+
+| Cause | Also counted | Until |
+|---|---|---|
+| A replica is unreachable. `incomplete_replicas` names it | Each device that was in the rollout since | It returns |
+| A gateway crashed, lost its disk, or ran release 0.7.0 | Each device that was in the rollout then | 96 hours later |
+| A restore | Each device | 120 hours later |
+
+`presumed_unstopped_count` and `presumed_rolled_back_count` are the numbers of such devices. An acknowledgement removes them sooner, and a `lease_hours` above 96 later.
+After you shorten that setting, devices count until their earlier leases have ended.
+
+The log records firmware before 0.6.0 within a minute of its first report, so such a device still counts without a limit after these causes. A device of unknown release is assumed to have a lease, unless some device reports such firmware.
+After a restore it counts until it reports or is revoked, so revoke uninstalled devices.

@@ -65,3 +65,9 @@ Evaluation and per-label counts run only when scraped or viewed, so an unwatched
 census scans every device: the first scrape took 3.7 s at a million and the next 0.02 s. It reruns only after an
 administrator's entry, for at most 2% of the time. The first return alert compared a 15-minute mean with the day's
 best, and its rule test showed it firing on a healthy run whose gain was still rising.
+
+## Concurrent commands in 0.8.0
+
+A stop, pause, revocation or quarantine is never refused because of another write. A positive share, `resume`, `release`, `rollback` or `configure`
+is refused if it would undo an entry that was committed after the command began, however late its request arrives. So is an enrolment
+that would move a device out of such an exclusion. For the time until the first replica answers, this depends on the machines' clocks, to within 1 s.

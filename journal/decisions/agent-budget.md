@@ -76,3 +76,24 @@ A window costs about 125 bytes for the fetch, 175 plus the update for its reply,
 Sending the next block only if the rotation may come within one window of the slot, instead of two, saved 2% (22,800 to 22,300
 bytes an hour). Merging the submission with the next fetch would save about 220 bytes, but would add a window to every
 gradient's lag, so it was not built. The rest is payload, which the learner's block size and lattice set.
+
+## The exact rules of 0.8.0
+
+The agent sends a request only if that request and two copies of its largest reply fit the budget. Over UDP the budget therefore
+holds even if the network duplicates every datagram. It covers ICMP errors, but not further copies or DNS lookups.
+Over HTTP the agent can only estimate TCP's retransmissions. With a small budget, submissions leave room for an hourly fetch.
+
+The budget holds across restarts, whatever the wall clock does. Time for which the agent did not run frees budget only once the cluster's rounds confirm it.
+
+While the disk refuses writes, a token bucket limits the traffic. It is empty at each boot and gains 47 bytes a second with the default budget,
+so the first fetch leaves 80 to 140 s after the boot. With a budget of 30,000, it takes about 20 minutes.
+
+| Event | Behaviour |
+|---|---|
+| Power cut | Submissions are saved before they are sent. The listener may receive an outcome twice, but nothing is applied twice |
+| Lost or damaged state | The agent recovers its counters and the policy from the cluster |
+| Full disk | The agent logs an error and continues in memory. A restart loses the unsaved byte counts, outcomes and versions, and less traffic is allowed |
+| `source` or `listener` raises | `AgentRuntime` logs the first of consecutive exceptions, and continues. A `fault` that raises or is invalid is reported as `OTHER`, and None as no fault |
+| `source` or `listener` blocks | They run in threads of their own, for which the agent waits at most 10 s. Meanwhile it follows the policy, skips its slots, reports a blocked `fault` as `OTHER`, and queues up to 1,000 calls of the listener, plus every outcome and change of permission. Until `record_outcome` returns, the submission stays saved and no gradient is requested |
+| A log handler blocks or raises | Handlers and filters receive the agent's and the controller's records in a separate thread, for which the caller waits at most 0.25 s. While one blocks, the newest 1,000 records are queued, and an exit waits up to 10 s for them. Python's `logging.shutdown` then waits for a handler that still blocks. If no thread can start, they run in the caller's |
+| No thread can start | The agent uses the threads that it started with. A start needs one thread, two more with a `source`, one with a `listener`, and one over HTTP. Otherwise it raises `RuntimeError`, and releases the state directory |

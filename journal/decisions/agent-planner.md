@@ -183,3 +183,22 @@ are its gain over the thermostat, as a share of that on ordinary links. No extra
 |---|---|---|
 | `modern_house` | 0.991 | 0.979 |
 | `small_office` | 0.992 | 0.972 |
+
+## Sessions on slow links in 0.8.0
+
+If the round trip is 600 s or more, the agent spends bytes to save time. After an absence of up to a day, it fetches the policy in one round
+trip, with padded requests for parity parts. Its submissions leave early, and still fill their slots after the link has gone.
+
+These agents have sessions of two hours on average, are online 15% of the time, and return with a new address.
+`python -m experiments.agent_links offline 600 24 60 SEED` gives the first row.
+
+| One-way delay | Between sessions, the device | Rounds per window | Seeds | Windows with an applied gradient | Traffic per online hour |
+|---|---|---|---|---|---|
+| 600 s | Has no route, or is suspended | 24 | 30 | 84.5% (81.5% to 86.9%); the goal is 85% | 62 KB |
+| 600 s | The same | 12 | 6 | 84% | 74 KB |
+| 600 s | Loses its packets without an error | 12 | 2 | 72% | 55 KB |
+| 600 s | Is switched off | 12 | 2 | 70% | 54 KB |
+| 200 s | Has no route, or is suspended | 12 | 1 | 90%; 84% with `max_version_lag = 20` | 54 KB |
+
+No hour exceeded 250 KB. If one building type has all delays over 200 s, it keeps at least 0.996 of its gain, or 0.982 with `max_version_lag = 20`
+(two hours of `scenarios/murrow.toml` with `fleet.link_options_by_group`, for two types).

@@ -47,3 +47,18 @@ unpadded, a device whose address changes with every exchange would never get pas
 | Seeded bug `need_free_space_for_stop`, which can no longer revive a lease | `keep_saved_lease_at_stop` |
 
 `test_permission_needs_a_grant_of_this_boot_after_the_last_stop` states the invariant as a property. In `tests/agent/harness.py`, `start_agent` is a reboot, and `restart_process` keeps the boot.
+
+## The exact rules of 0.8.0
+
+The lease is never on disk, so no failed write, copy or snapshot can revive it. The agent keeps it in the **runtime directory**, which must be a tmpfs:
+`runtime_directory`, `$FLEETGRAD_RUNTIME_DIRECTORY` or `/dev/shm`. At a stop it deletes the lease there, and then
+acknowledges. While that deletion fails, it sends nothing.
+
+| Event | The lease |
+|---|---|
+| Restart of the process, or a change of the wall clock | Continues. Without a runtime directory, a restart ends it |
+| Reboot | Ends. The agent fetches at once, and an offline device runs its fallback until it reconnects |
+| Rollback | Ends until a later version is installed |
+| Revocation | Ends until the device has another name or server key, or you delete `state/lease`, even if a restored cluster has lost the revocation. With a read-only disk, the agent remembers it until a reboot |
+| New server key | Ends until the next fetch. `runtime.key_generation` rises, and undecided submissions get no outcome |
+| A write blocks for over 30 s | Is suspended until the write returns, because the agent cannot receive a stop |

@@ -105,3 +105,31 @@ A later soak of 100,000 versions had 1.07, 1.14, 1.17 and 1.20 GB after 10,000, 
 [The campaign with real power loss](power-loss-with-pruning.md) has its own entry.
 
 Not done: a run with 30 days of rounds at 10,000,000 devices.
+
+## Measurements for 0.8.0
+
+The log is cut into **partitions** of 1,024 rounds, or about 4 million decisions. A replica prunes a partition only after it has read every entry back from the repository,
+compared it with its own, and read back a snapshot that covers it. If that fails, it logs `cannot prune the archive` and keeps everything.
+
+A replica with an empty disk, or one that ends before its peers' snapshots, copies a peer's archive. A restore starts from the repository's latest intact snapshot.
+A new backup and a new repository start at the replicas' snapshot. The replicas then copy the older rounds into the new repository, unless the server key has changed, as in a test cluster.
+
+`fleetgrad bench soak --enrolled N --round-size N --retention-days N` reports `replica_disk_bytes` and `rejoin_seconds`.
+These are single runs, in which three replicas shared three cores of a busy virtual machine. The soak had `--retention-days 0.5 --paused-round-count 0`.
+
+| Soak: devices, rows, `--version-count` | Archive | Whole disk | Memory | Restart | Rejoin |
+|---|---|---|---|---|---|
+| 100,000; 250; 100,000, at version 10,000 | 35 MB | 215 MB | 1.07 GB | | |
+| The same at 20,000, with one more of etcd's 64 MB files | 36 MB | 280 MB | 1.14 GB | | |
+| The same at the end | 37 MB | 281 MB | 1.20 GB | 6.1 s | 6.3 s |
+| 1,000,000; 3,000; 3,000 | 318 MB | 711 MB | 1.8 GB | 3.6 s | 3.8 s |
+
+| 10,000,000 devices and 3,000 rows (`experiments.archive_growth`, `experiments.large_restore`) | 0.7 days retained | 30 days, extrapolated |
+|---|---|---|
+| Archive | 2.0 GB | 7 GB |
+| Bytes that the archive writes for a round | 3.5 times the entry | The same |
+| Restart | 5.2 to 9.2 s | The same |
+| Rejoin from an empty disk | 14 to 17 s | 1 minute |
+| Restore until every replica serves | 4.5 minutes | 10 minutes |
+
+By extrapolation, the repository of that fleet has 0.35 TB after five years. With 250 rows, it grows by 9 GB a year, and so does an archive that is not pruned.

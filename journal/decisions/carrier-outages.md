@@ -47,3 +47,9 @@ So at 750 online, the bound, the budget of 50 KB and 99% cannot all hold.
 - `most_cut_off` with lag limit 20 and seed 71 lowered the population to 2,848 during its six minutes, and 16 of 144 versions exceeded the bound.
   The earlier code kept 3,000 on that seed. The rule for the population is the same, but its windows ended in other rounds. Restoring the population if the fleet had its usual size
   within the last half hour left 0 to 3 versions over the bound in six runs, and the fleet paused.
+
+## The exact rules of 0.8.0
+
+A small round has little margin over `2f + 1` rows. So a window is at most so long that 60% of the active agents fill most of its rounds, unless
+`min_window_rounds` forbids that. While under 70% of `min_active_agents` are active, windows can shrink to a quarter of that minimum, and each agent's traffic rises accordingly.
+A change applies from the window after the next. Windows do not shrink in a sampled fleet, after a rollback or restore, or after a long outage of the cluster.

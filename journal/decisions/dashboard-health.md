@@ -38,3 +38,9 @@ to labels, a group with 28.6% filtered of 21 submissions moved from first to fou
 - A replica evaluates only while it is watched, so its first answer can be hours old. The gain names its version, and is withheld if
   that is more than two rounds and 15 s old, or precedes a rollback.
 - Not redrawing a panel that holds a selection would let it go out of date. The page updates only the nodes that changed instead.
+
+## The page of 0.8.0
+
+The page turns "Stale" within 10 s when its data stops. It reports an attack or fault if the suspects that are not quarantined exceed 2% of the
+active devices. While it cannot get the suspects, it says so and keeps their last alarm. "Not stopped" and "Rollback pending" count the
+devices that can still act. The agents of `fleetgrad fleet` control no building, so their activity is `unknown` or `off`.

@@ -61,3 +61,27 @@ consecutive days, with the tuned schedule as the good policy and the preferred t
 | 2, 4, 4 | 0.92 | 0.16 | 0.31 |
 | **3, 5, 4** | 0.96 | 0.19 | 0.49 |
 | 3, 5, 6 | 0.98 | 0.20 | 0.57 |
+
+## The exact rules of 0.8.0
+
+A **rating** is a mean return on the model, without exploration. Whenever the version or the plan changes, the controller rates four candidates on
+today's plan, in 4 variations of its weather:
+
+- the occupant's own setpoints, or the operator's schedule;
+- a constant setpoint at the edge of the comfort band;
+- the best version that it has seen;
+- the latest version.
+
+The latest version acts unless it is below the highest rating by more than 3% plus the price of 0.5 kWh per 150 m². The highest then acts.
+The best version is the one with the highest rating on 12 logged days, a third of them shifted to other seasons. A rollback discards it, and so does a policy from a cluster with another server key.
+
+Each midnight, the controller compares the policy's hours in the last 14 days with the model's prediction for the same setpoints. It falls back to the
+occupant's own setpoints if, over the last `n` days for any `n`, either measurement exceeds 1.5 times its prediction by more than this:
+
+| Measurement | Tolerance |
+|---|---|
+| Occupied K·h more than 0.5 K, and more than the swing, outside the comfort band | 6 `sqrt(n)` |
+| A heat pump's resistance heating, in kWh per 150 m² | 10 `sqrt(n)` |
+
+An error that also occurs without the policy is subtracted. The policy returns when the fallback shows the same error, or when the excess has aged.
+An hour counts for at most one tolerance, so one reading alone never stops the policy. A day counts for at most two tolerances, so one such day stops the policy for at most 3 days.

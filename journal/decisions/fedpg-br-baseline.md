@@ -158,3 +158,14 @@ under both attacks.
 [docs/baseline.md](../../docs/baseline.md) has the result: 7.0 rounds against 13.7, a ratio of 0.51 where the goal was at most 0.5. One of the default's rounds is spent waiting
 for the first gradients. On seed 1 the default took 9 rounds, and 8 at best with a step size of 16 or 40, more corrective steps, less damping or no filter.
 FedPG-BR's first Adam step costs it the safe start: version 1 has -3.26 to -3.38.
+
+## What the comparison holds equal
+
+Both algorithms have the same task, network, initial weights, gradient estimator, simulator, attacks, links and rounds. FedPG-BR has
+no byte limit, and a message of any size takes one link delay. It gets about 380 gradients per step, from the agents whose round trip fits a
+round. Under an attack it gets 465, because the adversaries' links have no delay. With `mixed`, they supply a third of the accepted gradients.
+
+- A learning rate per layer, its decay and a tuned number of inner steps make the baseline stronger.
+- Invitations and a deadline were added, because the paper has no delays or absent agents.
+- The gradient estimator and the tanh network are fleetgrad's, and the batch size is constant.
+- Buildings differ from each other and from the simulator, so the paper's guarantee does not apply.

@@ -102,3 +102,62 @@ The third house needs almost no cooling. Its false alarms, which covered the las
 schedule, and that loses there. A model with heat loss to the ground might remove them.
 
 In the first live run no version ever acted, and I suspected the check. A new cluster's rollout is 0.
+
+## The model and the fit of 0.8.0
+
+The state is the interior and envelope temperature, `x = (Ti, Te)`. Each `C` is a capacitance and each `R` a resistance. With outdoor temperature `To`, cooling `q` in kW
+of heat, `solar = aperture * irradiance`, and `gain` reduced to 0.3 of its value while vacant:
+
+    Ci dTi/dt = (Te - Ti) / Rie + (To - Ti) / Rio + gain + 0.4 solar - q
+    Ce dTe/dt = (Ti - Te) / Rie + (To - Te) / Reo + 0.6 solar
+
+Inputs are constant within an hour, so the exact hourly step is linear:
+
+    free     = A x + forcing[t]
+    q[t]     = clip((free.Ti - setpoint) / b.Ti, 0, capacity * (1 - 0.01 (To - 35)))
+    x        = free - b q[t]
+    power[t] = q[t] / cop[t],   cop[t] = carnot_fraction * 281.15 / max(To + 4, 20)
+
+### Heating
+
+With the nameplate's heat loss `H` and floor area `F`, a day is a **heating day** if its first forecast gives
+`H (preferred - mean To) > F (0.004 + 0.025 mean irradiance)`.
+
+    offset       = 5 action
+    other_offset = max(offset, 1 - offset, 2)
+    cooling day: cool above preferred + offset,       heat below preferred - other_offset
+    heating day: cool above preferred + other_offset, heat below preferred - offset
+
+    limit = heating_capacity * max(1 + 0.02 (To - 8), 0.2)
+    heat  = clip((heating setpoint - free.Ti) / b.Ti, 0, limit + backup_capacity),   q[t] = -heat
+    lift  = max(45 - To, 15),   L = min(lift, 60)
+    cop   = max((6.81 - 0.121 L + 0.00063 L^2) (L / lift) carnot_fraction / 0.42, 1)
+    power = min(heat, limit) / cop + max(heat - limit, 0)
+
+Both setpoints stay within `min_setpoint` and `max_setpoint`, and 1 K apart. On a heating day, the observed temperature differences and the
+load ratio are negated. The rated power of the peak charge is a third of the mode's capacity, plus the back-up on a heating day.
+
+### Fit
+
+Before it has a log, the controller uses a prior from its nameplate's capacitance `C`, heat loss `H` and floor area `F`:
+
+| `Ci` | `Ce` | `Rie` | `Reo` | `Rio` | `aperture` | `gain` | `carnot_fraction` |
+|---|---|---|---|---|---|---|---|
+| 0.15 C | 0.85 C | 100 / F | 1.4 / H | 2.5 / H | F / 40 | F / 180 | 0.42 |
+
+At the start of each day it simulates its log **from the logged setpoints**. Measured cooling is never an input, because
+its noise would bias the fit.
+
+1. The errors are measured minus simulated temperature, over 0.6 K, and load ratio, over 0.12. Missing values and the log's
+   first 6 hours are left out. So is each heating day of a model without heating, because the building's other heating is not measured.
+   In a job that only cools, the next day counts as the log's first.
+2. From each error, subtract 0.4 times that of the hour before.
+3. Minimize Huber's loss of the results, with threshold 2, plus a normal prior with deviation 0.4 on the logarithm of each of
+   the first seven parameters. Take 20 Gauss-Newton steps of at most 0.5 from the prior.
+4. Scale `carnot_fraction` so that the measured cooling gives the metered energy. Leave out each hour whose power is below 0.42 of the prior's for that cooling,
+   or above 3 times the prior's plus a quarter of the rated power.
+
+An outdoor reading that is 20 K from the forecast is not logged. A simulated day starts from its measured midnight temperature only if the next reading is within 5 K of it.
+
+Each of the 4 days is one of 8 candidates, drawn mostly in proportion to its cost under a thermostat, and weighted to keep the mean unbiased. With heating, 60% of the candidates get a random season and
+random events, so that the fleet retains the seasons that its logs lack.

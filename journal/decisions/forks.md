@@ -48,3 +48,14 @@ a later upload, which never comes. So the status stays 1, and the message, which
 | The tests of the clock and of the state directory in `test_from_backup.py`, and `test_stored_foreign_environment_is_audited_and_gets_no_new_server_key` | Lose the repository first, so that they still make forks |
 | The check of device flags in `test_released_data.py` | Expects 0.7.0's devices to count after the upgrade too, since that release recorded no acknowledgement |
 | Two tests that continue an archive, in `test_recovery.py` and `test_stalls.py` | Require the same entries, followed by exactly the one that names the new repository |
+
+## Version numbers in 0.8.0
+
+A restore skips 2^26 version numbers, and starts at 2^42 or above, so no device has seen a higher one. A takeover uses no clock.
+
+A fork, or a restore of a cluster without a repository, must also exceed earlier restores that it cannot see. It uses this account's record in `$XDG_STATE_HOME/fleetgrad/restores`
+and a lower bound from the clock; either suffices. If devices have seen a higher version, they are refused with `CATCHING_UP`: restore again with that version as `--min-version`.
+
+It verifies new entries in every run, and the whole backup once a day. Use one if the repository is lost too.
+
+A backup that contradicts its repository is refused. **Pass `--allow-running-original` for every test.** With neither that nor `--take-over`, the old cluster must be stopped,

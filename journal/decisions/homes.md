@@ -75,3 +75,87 @@ The season's peak is one hour of one day, so tuning on it overfits. The next att
 Through the controller over 28 consecutive days, that policy lost to the tuned schedule in winter and spring, though it wins on single heating days. An earlier policy in 48 other homes had -0.12, +0.14, +0.97 and +0.13
 from winter to autumn, and a summer error of 0.49 K against the autoregression's 0.42. So the sample matters. Two causes are suspected, and neither was measured. An episode ends at midnight and prices missing heat at the
 day's cheapest rate, although a back-up may replace it. And the controller's ramp restarted at the band's edge when the switch returned to heat, which is now fixed.
+
+## The model and the measurements of 0.8.0
+
+The hourly model gains a **second stage**, which is the resistance heater or the furnace. With the heating setpoint `s`:
+
+    demand = max(s + heating_offset - free.Ti, 0) / b.Ti
+    limit  = heating_output * the heat pump's capacity
+    lowest = min(Ti, free.Ti + b.Ti * limit)
+    second = clip((s + heating_offset - droop - lowest) / b.Ti, 0, min(demand, its capacity))
+    pump   = min(demand - second, limit)
+
+The droop is 0 without a heat pump, and is halved during a lockout. A furnace uses 0.02 kW of electricity per kW of heat.
+Discomfort is averaged over the temperature's swing, which is estimated from the fit's errors, and counts only on a side for which the home has equipment.
+
+The fit adds nine parameters: the droop, an offset and an output ratio for each mode, conduction to the ground, and a constant and a daily heat gain.
+
+### Reward
+
+The reward differs in three terms.
+
+| Term | In a home |
+|---|---|
+| Peak charge | The model runs a heating thermostat at the comfort band's edge through the day. On a heating day, the charge starts at 70% of its highest hourly power, and on a cooling day no lower |
+| Heat missing at midnight | On a heating day, it costs the first hour's price at the last hour's efficiency. The reward adds up to 0.1 `event_charge` per kWh as midnight's outdoor temperature falls from 2 to -6 °C |
+| Overrides | The model expects `0.008 x²` overrides per occupied hour, where the swing reaches `x` K beyond 3 K from the preferred temperature. Each costs an hour at full power |
+
+### Recovery limit
+
+Raising the setpoint by more than the droop starts the resistance heater. So in a home with both a heat pump and such a heater:
+
+    s = min(s, max(Ti + 0.6 backup_droop, previous s + 0.3 K))
+
+Training, the check and the controller share this limit. It applies to neither an override nor a device that may not act.
+`previous s` is the last hour's setpoint, or `Ti` if that hour had no call or the switch excluded heating. `min_setpoint` takes precedence.
+
+No limit keeps the heater off if the real droop is below 0.6 of the stated one. So firmware must **lock it out** while the room is above `controller.backup_setpoint`,
+which is `s - backup_droop`, or None while the limit does not apply.
+
+### Simulated homes
+
+No model matches the simulated homes. They have three thermal nodes and an on/off thermostat that is evaluated every 6 minutes. The droop is 0.9 to 1.7 K
+whatever the nameplate says, and 30% of the second stages run until the setpoint is reached. Compressors lose output at each start and while
+defrosting. Occupants open windows, half of them use the heat/cool switch, and they override at random and when the room is 3.5 to 7 K from their preference.
+The parameters are plausible, and are not fitted to measured homes.
+
+| Equipment | Share |
+|---|---|
+| Heat pump with resistance heater | 45% |
+| Furnace with air conditioner | 30% |
+| Heat pump alone; with a furnace; resistance heater with air conditioner; heating only; cooling only | 5% each |
+
+These figures are from seeds 7100 to 7106, with 20% adversaries. Each policy ran on 32,000 held-out homes and days of its own `environment.seed`, which `policy evaluate` reads from the scenario file.
+The mean return is -3.53, the tuned schedule's -3.85 and the thermostat's -4.73. Each kind of equipment gains over the thermostat in every run.
+These are the mean changes from the matched thermostat, with the worst run in parentheses:
+
+- **The winter peak is about the thermostat's.** It was 0.3% to 1.1% higher in four runs, and 1.4% to 3.2% lower in three. A run's 95% interval is ±2%.
+  On single cold days with two events, it can be over 15% higher.
+- **The policy concentrates discomfort.** On heating days its 95th percentile is 15 K·h, and the matched thermostat's is 10. Occupants override on 19% of heating days with an event,
+  against 16% under the schedule and 9% under the tuned thermostat.
+- The reward's weights were chosen on training days, and changed once after the held-out days showed a winter cost of -4.4%.
+- The savings are larger than in independent plants. Results has the return under other attacks.
+
+A higher `peak_charge` trades event relief for a lower peak. With 3.6 in place of 3, seeds 7201 to 7203 had a winter peak of -1.5% to -3.9%, an event load of -51% and the same cost.
+`python -m experiments.winter_days run/policy.safetensors` measures both on training days.
+
+### Consecutive days
+
+`python -m experiments.homes run/policy.safetensors --first-member 710100` runs a policy through `BuildingController`, which refines it, in 48 held-out homes for 28 consecutive days per season.
+These include training days. The table combines seeds 7101 to 7106, each with other homes. A gain is the difference in return per day, and the own thermostat holds the preferred temperature.
+
+| | Winter | Spring | Summer | Autumn |
+|---|---|---|---|---|
+| Gain over the own thermostat | 5.08 | 0.95 | 4.74 | 0.81 |
+| Homes of 288 that lose to it by over two standard errors | 0 | 0 | 0 | 0 |
+| Gain over the tuned thermostat | 2.50 | 0.29 | 3.69 | 0.13 |
+| Gain over the tuned schedule | 0.92 | 0.12 | 0.60 | 0.07 |
+| The same in the worst run | 0.70 | 0.10 | 0.44 | **-0.09** |
+| Gain over the policy without the controller | 0.76 | 0.04 | 0.05 | -0.01 |
+| Hours in which the check refuses the policy | 3% | 7% | 0.2% | 3% |
+| Hours with a fault | 0.2% | 0.01% | 0.06% | 0.04% |
+| Next-day temperature error, K | 0.33 | 0.35 | 0.42 | 0.32 |
+| The same for a linear autoregression | 0.41 | 0.65 | 0.44 | 0.55 |
+
+In at least one run, the summer error was above the autoregression's: 0.48 against 0.46 K. Nothing here was measured in a real home.

@@ -44,3 +44,12 @@ monitor test the stop flag too.
 So the guess was right, and the fix too narrow: the supervisor's loop is cancelled in the same way at SIGTERM. Requests
 now use `asyncio.timeout`, and the extra test of the flag is gone. `tests/cluster/test_cancellation.py` failed 3 of 3
 times before that change.
+
+## The exact rules of 0.8.0
+
+Safety rests on a compare-and-swap of the log's head, never on a lease or a clock. A standby learner starts to close a due round as soon as
+the leader's heartbeat is 0.3 s late, and the first append wins. It has prepared the step, as the leader has, and pulls the pending submissions again.
+For rounds of up to 5,000 submissions, it also has a copy of those on the dead replica, except for their last 0.5 s.
+
+A leader that runs but cannot do its work gives way too: after 3 s if it cannot read new entries, after 20 s if it cannot commit one, and after 8 s
+if a standby reaches more gateway workers, or if its steps fail and the standby's do not. That standby must be able to commit a write within 0.9 s.

@@ -96,3 +96,13 @@ A second run had a fresh cluster of 1,000,000 enrolled and 50,000 online, and th
 Three defects followed the first version. At niceness 19 the derivation starved, so that the command waited over 30 s for one device; it now has
 niceness 10, after the first 10,000 devices. The task that copies keys ended the archiver of a storage-only replica without a key file.
 A gradient that was requested before the new key, and returned with a `Policy` that names no key, reached a planner without a schedule and ended a simulated fleet.
+
+## A replacement in 0.8.0
+
+1. A replica generates the key. The others copy it on their internal port, and derive each device's session keys at a low priority. That takes 13 CPU minutes on each replica for 10,000,000 devices, and `--now` skips it.
+2. Once a majority has the key, the command signs it, and commits the **replacement**. All other secrets change with it, so give Prometheus the new `cluster metrics-token`.
+3. Gateways and learners restart, and ignore the old key. A replica that was down copies the key before it serves.
+4. A device gets no reply to its next poll, within 200 s, and asks for the certificate. It ends its lease, and forgets what the old key has told it, and its undecided submissions.
+   Its weights remain as the base of a verified update, so it acts again after two round trips.
+
+The first generation after a restore skips 1,000, and after a fork it is at least the Unix time. If devices have a higher one, pass `--min-generation`.

@@ -39,3 +39,14 @@ At that limit the rows are superseded and not kept, so that their agents stay ex
 
 No test was removed. `tests/coordinator/test_hostile_participation.py` and `test_population.py` keep every case and limit, and only call the array form of the slot draw.
 `tests/coordinator/test_cohorts.py` has the attacks on sampled rounds.
+
+## The exact rules of 0.8.0
+
+An agent on a slow link must predict its slot's active block. Pauses make that prediction wrong, and the stale submissions cause further pauses.
+So if most rounds of a window paused, and over 30% of the active agents lacked the active block, the learner changes the default `rotation_versions` from 30 to 60.
+The threshold is `max_adversary_fraction` plus 10%. The change appears in `fleetgrad training audit`, and stays. Submissions in transit can become stale, which on 600 s links pauses about 60 rounds.
+
+A paused round's slots stay open, so submissions accumulate. If they are still too few, the next round tries its own slots alone.
+The rows are discarded as `SUPERSEDED` once 3.5 times the sample size of slots is open, or if half of a long pause's rows may be adversarial.
+After an outage of up to ten rounds, the missed rounds close as pauses, so that every slot keeps its time. If the fleet suddenly falls to under half, most rounds pause until it returns
+or you lower `min_active_agents`, because the cluster cannot tell such a fleet from its attackers.

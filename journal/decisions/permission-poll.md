@@ -42,3 +42,13 @@ Sessions on a 600 s link applied gradients in 84.0%, 87.2% and 87.5% of the wind
 | `test_fast_link_leaves_a_silent_replica_within_a_second` | The address changes at the fetch, because a poll would renew the cookie first |
 | `test_refused_hedge_does_not_move_or_suspend_the_agent` | It ignores the replicas of polls |
 | `test_acknowledgement.py`, the auditors of `test_lease.py` and `test_rollback.py` | They also read polls and their replies |
+
+## Measurements for 0.8.0
+
+In these runs two of five replicas fail at the command, 2% of the packets are lost each way, and the carrier's NAT forgets a mapping after 30 s.
+One-way delays are log-uniform: 0.5 to 10 s for nine devices in ten, and 10 to 600 s for the others.
+
+| `python -m experiments.stop_latency` | Median | 95th percentile | Within 300 s | Within 300 s plus the round trip |
+|---|---|---|---|---|
+| `virtual 2000 11`: worst of a stop, a revocation and a rollback | 109 s | 212 s | 96.9% | 99.85% |
+| `live 1000 10 stop`: five replicas on three shared cores, at ten times real time | 115 s | 211 s | 97.0% | 100% |

@@ -73,3 +73,16 @@ docs/architecture.md were run after the fix that each prompted.
 
 After the second fix, on seed 1 with 250 rows and a rotation of 30, all 1,680 rounds of a 14-hour night committed at both lag limits. With
 adversaries that stayed online, 7 exceeded the bound.
+
+## The exact rules of 0.8.0
+
+- The **active count** is the number of agents with a row in the last window, divided by the sampled share.
+- The **population** is a cautious estimate of the number of online agents.
+- The **adversary bound** `f` is the number of rows that the adversaries exceed in only 1% of rounds. It is at least that of 20% of the population with random slots,
+  which is 28% of 250 rows with 3,000 agents.
+
+The population starts at `min_active_agents`, and rises at once with the active count or that setting. It falls by at most half in an hour, so cutting honest
+agents off briefly gains little, and never below a quarter of `min_active_agents`. Lowering that setting lowers it at once, to that value or the active count.
+
+While the population is below `min_active_agents`, as at night, all adversaries may have stayed online. The bound then rises to cover the
+rows of the agents that remain from the full fleet. If these would be half of an unsampled round, only `f` of them are kept.

@@ -97,3 +97,43 @@ The expected failures of setpoint-1, exchange-4, repeat-3 and trial-2 that bound
 The four tests of `ReturnEstimator` are deleted with it. The tests of partial episodes and of actor-2 became `test_missing_observations_neither_prolong_the_pairs_nor_hide_harm`.
 `test_stationary_returns_start_no_trial` became `test_good_policy_loses_one_episode_in_42`.
 Two cases are expected failures: the limit of 0.15 for harm on 3 days a week, which passes at 0.2, and an outlier in every seventh episode, which also failed before.
+
+## The rules and measurements of 0.8.0
+
+`Actor` and the C client's `fg_return_check` test the policy against the **fallback**, which is what the device runs without a policy. A **pair** is two episodes, one of each, in random order.
+`Actor.select_action` returns None in the fallback's episodes; record their rewards too. Each pair updates two statistics, with `bet` = 0.5 and 0.95:
+
+    score    = clip((fallback's return - policy's return - margin) / scale, -1, 1)
+    evidence = max(evidence + increment, 1) * (1 + bet * score)
+
+`increment` is 1 after a score of 0.9 or more, and otherwise 0. The policy is **refused** when the statistics' mean, with weights 0.1 and 0.9, reaches 100. That takes at least 6 pairs. The same test, reversed, ends the refusal.
+
+| Term | Definition |
+|---|---|
+| `scale` | The 7/8 quantile of the change between consecutive returns of the policy, or of the fallback, in the last 64 episodes |
+| `margin` | The policy's possible gain from rare events, estimated from the last 256 episodes. It exceeds `scale` only if at least five events show that gain |
+| Schedule | A pair follows every 45 episodes, or 35 during a refusal. The interval shortens as the evidence grows. Two returns far below the preceding nine, or one far below the last 256, start a pair at once |
+| Missing rewards | None is imputed. Episodes of equal length are compared on the steps that both measured, and others on the sums of their measured rewards. A pair repeats an episode without any reward up to three times. In C, pass NaN for an incomplete return |
+| No rewards | A policy without any reward in 16 consecutive episodes is refused. If only the fallback is never measured, the check cannot refuse |
+| Restart | `Actor` saves the check after each episode, in the state directory of `AgentRuntime` or in `actor.source.state_directory`. C firmware saves the result of `fg_encode_return_check` |
+
+**False alarms.** While the policy is at least as good as the fallback over each pair's two episodes, apart from noise that is alike for both, refusals are on average at least 100 pairs apart, under any drift of weather or prices.
+The bound does not cover a policy that gains only in rare events. With equal returns and normal noise, a refusal took 8,000 episodes on average.
+
+This is the policy's share of 365 episodes on 100 simulated devices (`python -m experiments.return_checks`):
+
+| Policy | Share |
+|---|---|
+| Better than the fallback by 1, with noise of 0.3 | 0.98 |
+| Worse by 1; with half of the returns missing; with 2% outliers | 0.05; 0.10; 0.17 |
+| In homes: the tuned schedule; a setpoint that is 2 K too demanding | 0.97; 0.10 |
+| Better only in rare events | 0.86 to 0.95 |
+| Worse on 3 days a week; only in 10% of the episodes | 0.13; **0.89** |
+
+| Assumption | Otherwise |
+|---|---|
+| After months without a call, the date, the outdoor reading, the system clock or the running equipment shows the gap | The call looks like the next hour's, and the earlier season's mode lasts for up to 24 hours |
+| An override that has the same temperature before and after hours without a call is the same override | It keeps its earlier mode until the occupant changes it |
+| Firmware applies `backup_setpoint`, or the real droop is at least 0.6 of `backup_droop` | A recovery can start the resistance heater |
+| Without a model, at most 4 of the last 256 returns have wrong rewards. Record a reward outside its physical range as NaN | Recurring errors look like events in which the policy gains, and can hide harm until they leave that history |
+| Without a model, harm is frequent, as on 3 days a week | Rare harm looks like costly events that the fallback has too. For harm in 10% of the episodes, telling them apart takes 44 episodes of the fallback, and a good policy leaves it 8 in a year |

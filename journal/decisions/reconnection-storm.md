@@ -152,3 +152,13 @@ Three alternating runs of `bench scale --gateway-workers 4 --steady-seconds 90` 
 With enough cores the old gateways were already fast enough, and the storm's figure is 3 s worse. The floor is the dead replica's 4 s timeout plus
 8 s of jitter. The old generator started that timer at the storm's nominal time, and the new one when the request is sealed, after it has created
 its agents. That probably explains the difference; it was not timed alone. The changes help where CPU time is short. They have not been run on separate machines.
+
+## The exact rules of 0.8.0
+
+After an enrolment, idle workers derive each device's session keys into a file that they share, `data/devices-*/session-keys`, at 72 bytes a device.
+It is a cache: a missing or damaged record is derived again at the device's first request. Protect it like the server key.
+Up to 20,000 first requests wait in each worker, behind those of connected agents, and further ones are dropped. Fetches of old versions also wait, in a fair queue.
+A round that lacks rows waits for up to 24 s, so an agent that connects during its slot's round submits at once, even after the scheduled close.
+
+A gateway worker decides requests in **batches**, as rows of NumPy arrays, and so does the simulator. A request gets the answer that it would get alone.
+A native library receives, opens, seals and sends the datagrams, and decides nothing. An overloaded worker stops reading its socket, so the kernel drops the excess.

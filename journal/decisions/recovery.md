@@ -89,3 +89,61 @@ archive's head. A restore is then the same code with a longer archive.
 
 A replica can run only etcd and the archiver, for a small machine that completes the majority. It is off by default
 because such a replica serves no agents. The recovery tests use it, so that the test is the only writer.
+
+## The exact rules of 0.8.0
+
+To **rejoin** is to delete etcd's directory, join under a new identity, and vote only after catching up. It needs a quorum among the
+other replicas, and a failure at any step costs only the rejoining replica's vote. Replicas rejoin one at a time; one that stalls for 10 s, or whose disk hangs for 15 s, loses its turn.
+The removal of a member is first decided by a compare-and-swap in etcd, and any supervisor completes that decision before the next. So a pause of any length
+cannot change the size of the quorum. While etcd is over its quota, a rejoin waits until the archivers have freed space.
+
+| Failure | Response |
+|---|---|
+| A process dies or hangs for 30 s, or etcd hangs for 15 s | The supervisor restarts it, with or without a quorum |
+| At intervals below 5 minutes, etcd crashes or hangs five times, or twice without serving in between | The replica rejoins if a write commits without it. It keeps its directory until it has caught up, and returns to it if the others lose their quorum |
+| No majority responds to etcd's leader within the election timeout (at most 0.65 s) for 4 s, but the others reach each other in a quarter of the election timeout (at most 0.5 s) | The leader's supervisor pauses its etcd for three election timeouts, so that they elect another |
+| etcd's leader takes over 0.1 s to sync a write, and a majority of the replicas takes at most half as long | After about 8 s it transfers the leadership to the fastest of them. Each transfer in the last ten minutes doubles the time for which it measures. If most disks take 0.4 s, eight times the limit, requests and commands are refused |
+| A member's log stays behind another's and unchanged for 5 s, as on a hung disk | No supervisor counts it as a voter or as the leader. Its own restarts it 15 s later, if the others can serve |
+| A replica receives a large backlog or entry over a slow link | It serves once it has the whole backlog. While etcd receives at least 10 KB/s, its supervisor waits 5 minutes for the log to advance before a restart, instead of 15 s. etcd's leader may queue copies of a message. Below 600 KB/s, the supervisor discards them by resetting the connections. Catching up takes at least several times as long as the backlog's transfer: 150 s for 18 MB at 400 KB/s. On a slower link, or while writes continue, it has no bound: 2 MB at 40 KB/s took over 400 s, as did 3 MB at 100 KB/s with writes of 10 KB/s |
+| All replicas lose power | Service resumes when a majority is back |
+| A disk is empty, old or damaged | The replica repairs its archive from a peer and rejoins |
+| A replica has another replica's disk, or a copy of it | It rejoins once the others have a quorum. Until then etcd's files stay unchanged, so swapped volumes can be swapped back |
+| An archive fails its verification, or has an unreadable sector | It becomes `damaged-archive-*` once a peer's copy has passed the same verification. While there is no such copy, the replica is `degraded` and serves the rows that pass their own checks, and its archive does not count for trimming etcd. If all archives stay damaged, restore |
+| A disk is full | The replica stops voting until 144 MB are free |
+| etcd has the wrong version | The replica keeps its log and waits for you to install the right one |
+| A replica's server key is damaged | The replica neither votes nor serves. Copy `credentials/server-key.x25519` from another replica or a backup, and restart it |
+| No archive can apply a committed entry | Agents are refused. Upgrade if a newer release wrote the entry, and otherwise restore |
+| A majority of disks is lost | The cluster refuses to start, because a committed entry may be gone. Restore it |
+
+If a running replica's write-ahead log is renamed or becomes inaccessible, etcd stops and `detail` names the error.
+If the others have no quorum because one is down, put the original files back, and it resumes. Do not restart the replica first, because it then waits for a rejoin.
+
+If too few disks pass to form a quorum, the supervisors wait until all of them answer. For a machine that will not return, move its replica.
+A disk is **complete** if it has every entry that is on any disk and may be committed. Complete disks then start as needed, and so do fewer than a majority of the others,
+highest log first. Every election thus needs the vote of a complete disk. An incomplete one that cannot start, as with a damaged database or a full volume, gives its turn to the next.
+
+### A damaged server key
+
+The key's digest is in `replica.toml` and in the archive, and so in every backup. A replica, a backup run and a restore refuse a key that differs.
+If no intact copy is left, restore with `--replace-server-key`. It is refused after an update of `environment.name`, unless you pass that name with `--trust-environment`. Files from before release 0.7.0 have no digest, so other evidence is used:
+
+| Who | Compares the key with |
+|---|---|
+| A replica | Those of its peers. It waits unless more replicas have its key than another |
+| `agents enrol`, `agents rotate-key`, `backup create` | Those of all replicas that answer. The backup then records the digest |
+| `backup restore` | `endpoints.json` in `PATH` or beside an operator's `administrator` directory. Without it, nothing verifies the key |
+
+### Data of another cluster
+
+`cluster init` and `backup restore` give the cluster a new random `cluster_id`, which is in `replica.toml`, the archive and the data directory's
+`marker.json`. They write the archive as `data/initial-archive-ID.sqlite`, so copying a replica's directory over an earlier one overwrites no data.
+The supervisor compares the IDs before it starts any process:
+
+| The data directory has | Response |
+|---|---|
+| This cluster's data | The replica continues, and discards an initial archive that was copied again |
+| Another cluster's data, and this cluster's initial archive | The archive, etcd's directory, the marker and the device reports move to `data/other-cluster-TIME`. Only you delete them |
+| Only another cluster's data | The replica exits. Rename the data directory, and copy the replica's directory again |
+
+A cluster that a release before 0.7.0 created or restored has no ID in `replica.toml`, and takes it from the archive. Such a replica exits if its
+archive was copied among another cluster's files, or if a majority of replicas have another cluster's data.

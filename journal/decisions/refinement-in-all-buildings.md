@@ -32,3 +32,20 @@ The peaks are the highest mean power in kW on the 100 coldest and the 150 warmes
 |---|---|
 | `test_observations_from_the_log_are_those_of_the_task` called `DayRecord.compute_observations`, which only the closed loop used | It compares the same observations, from the days that the record gives the check |
 | Realized shares above 0.99, 0.95 and -0.05 | Above 1.4, 0.96 of the first, and 1.2 |
+
+## The exact rules of 0.8.0
+
+1. Start from the candidate's 24 actions, averaged over the 4 variations. Hours that have passed keep the setpoints that were applied.
+2. Take 12 steps of Adam on the mean return in 16 other variations. The step size falls linearly from 0.35 K, and each variation's setpoints get normal noise of 0.08 K, or 0.15 K in a home.
+3. Keep every setpoint within the comfort limits, and within 1.5 K of its start. With `n` < 7 logged days, that is `n` / 7 of it.
+
+These steps double the price of the peak charge. In a home, the log instead changes three terms of the reward:
+
+| Term | Change |
+|---|---|
+| Peak charge, in refinement only | Take the highest threshold of the mode's logged days, without the free share of the rated power. Times 1.1 for heating or 0.8 for cooling, it limits today's threshold, down to 0.4 of its value. The price is 5 times as high if today's threshold was above 0.8 of that limit |
+| Expected cost of overrides | Multiplied by `(1 + 10 overrides) / n` |
+| The event charge's part in the price of heat that is stored at midnight | Halved |
+
+The chosen candidate's refined actions then run until the next check, which also follows an override. A version whose unrefined rating is three tolerances below the band edge's is refused, whatever
+refinement makes of it. A building that refuses both versions still responds to prices and events, because it refines the band edge too.

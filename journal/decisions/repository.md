@@ -27,3 +27,27 @@ and confirming a repeated command without an upload in 6,551. So a confirmation 
 - `apply_entry` first refused every successor of `Fenced`, which would also refuse a restore of that log. `validate_entry` does it now.
 - A new cluster first kept its source's repository whenever it kept the server key. About 240 restore tests failed. Only a takeover's entry keeps it now.
 - Reading the URL through a read-only connection left SQLite's `-wal` and `-shm` files in a replica's directory, which an existing test found.
+
+## The objects of 0.8.0
+
+| Key | Content |
+|---|---|
+| `repository.json` | The format version, and the **data key**, sealed to the recovery key |
+| `log/000000/000/000000000000`, and so on | One hash-chained sequence, written by create-if-absent and encrypted by the data key with XChaCha20-Poly1305 |
+| `snapshots/INDEX`, `parts/…` | A snapshot: the list of its parts, which are named by their content and shared among snapshots |
+| `policies/INDEX` | The coefficients at the end of a pruned partition |
+| `skips/INDEX`, `history/INDEX`, `completed-skips/INDEX` | The log skips to that index; the parts of a skipped partition; all are copied |
+| `witness/…` | An empty object for each log object that a confirmation relied on, so that a missing last object is detected |
+| `forks/VERSION` | The repository of a fork, in plain JSON |
+
+A log object is a **segment** of up to about 4 MiB of entries, a **skip** to the snapshot with which a new repository starts, or a **fence**, with which a restore starts the next **epoch**. A cluster appends only to its own epoch and its own entries.
+Uploads and fences thus compete for one key, and every confirmed change precedes the fence.
+
+Each object has the replicas' addresses, and its last index and version, so a bisection finds any entry. A fence and a replacement hold the server key, sealed to the recovery key.
+The log holds the URL, and the data key wrapped by the server key. The keys of certificates and the store's credentials are in neither.
+
+- Nobody overwrites a running etcd's write-ahead log in place, or replaces a segment within 0.5 s of its creation. Any other replacement costs that disk its vote.
+
+- A clone of the replicas that has the store's credentials, and writes first, becomes production and fences the original. On one machine,
+
+  a copied cluster directory cannot write while the original exists.

@@ -151,3 +151,93 @@ value, meters in Wh, and a register in whole kWh; one row dated 2099 also select
 look the same: zeros for less than a day, as in an outage, and a reading after a gap that holds the gap's energy.
 
 308 generated variants of the five layouts found one misreading: if the first header was unreadable, the second table got the first account.
+
+## The rules and measurements of 0.8.0
+
+The report uses the period's whole local days, because a part of a day has only one side of a load shift. Without a whole local day, it uses all the readings.
+No command after the period's end changes its days or its groups.
+
+| In the rollout | The report |
+|---|---|
+| The share of over a tenth of the randomly assigned devices changes, in the fleet or in the file | Starts a new period an hour later |
+| Devices are enrolled, or fewer get a share | Starts at the time that gives the most meter-hours. Later devices count in `unassigned_count` |
+| A device is revoked, opts out or gets another share during the period | Keeps it in its assigned group, with a warning. The period ends when half have left |
+| One command gives 20 or more devices another share between 0 and 1, regardless of their arm, over a day before the period ends | Counts them in `unassigned_count`. To report their pilot, export only their meters |
+| Devices left before the period | Depends on what the policy can have influenced, as follows |
+
+Occupants leave when the policy harms them, so a comparison without them would favour the policy. Keep exporting their meters.
+The first matching row applies:
+
+| Devices that left before the period | The groups | The interval |
+|---|---|---|
+| Their meters are over twice as large as every remaining one, as hospitals' may be. This also applies if they got a higher share | Omit them | Omits them |
+| More left one arm than chance suggests | Keep them in the arm that they would have, with a warning | Includes them |
+| They left within an hour of their first random share, or one command excluded 20 or more by labels that they had then | Omit them | Omits them |
+| They were revoked, their meters are in the file, and the share has at most doubled since | Keep them, with a warning | Includes them |
+| Any others | Omit them | Covers the comparisons with and without them |
+
+Omitted meters count in `unassigned_count`. The interval also covers the comparison with the original groups if devices got another share between 0 and 1.
+If departed devices have no readings, it allows for their being the file's highest or lowest meters.
+
+### Verdicts
+
+A metric is `lower` or `higher` in the acting group if the 95% confidence interval of the difference excludes 0, and otherwise `inconclusive`.
+It is `unreliable` (`is_reliable` is false in `--json`) if one group lacks more meters than chance explains, so export all meters of both groups.
+The same holds if one group has more missing or implausible readings, in one interval or overall, so export the zeros too.
+It is also `unreliable` if a group's devices were outside their assigned arm for over 5% of the time, or, except for `event_kw`, if no day has readings for some time of day.
+Control devices that act, as after a share of 1 for their label, widen the interval. They make a metric `unreliable` if they have over 5% of their group's value,
+or if the effect on them could reverse the verdict. That effect is taken as at most 40% of their value, or their excess over the group's mean if that is more.
+
+| In the file | The report |
+|---|---|
+| An enrolled device has no reading | Counts it in its group's `absent_count` |
+| A meter lacks over a tenth of the readings | Leaves it out, and counts it in its group's `incomplete_count`. Each group needs ten other meters |
+| Half of a group lacks an interval, or daylight saving makes its local time ambiguous | Leaves it out of both groups, with a warning |
+| An error code: over 50 kW, and either 50 times the meter's median or constant for a day | Treats it as missing, and names the meter |
+| Zeros for a day or longer, unless over 5% of the meter's other readings are 0, as on an air conditioner's own circuit | The same |
+| Zeros for over four hours, in a meter that rarely has any and otherwise stays above 5% of its median | The same. Shorter ones count, because a battery or an outage gives them too |
+| After a gap or such zeros (in a file without ends, also before a gap), a reading that exceeds its neighbours by half the gap's usual energy, and by more than 99% of the meter's readings do (all of them, if it follows under a third of the gaps) | The same, with the zeros. Shed loads can look like this row and the previous one, so each difference's confidence interval also includes the one with these readings. If the zeros are true, export them as 0.001 |
+| A gap of up to four hours | Fills it from the group's other meters. An export may omit its zeros, so the interval also includes the one with zeros there |
+| -1 or -9 kWh as a meter's only negative value, or one value for a day in a meter that otherwise varies | The same |
+| -1, -9, -99 and so on to -99999 as the file's only negative exports, in under a tenth of its rows | The same |
+| A meter whose peak is over 50 kW and 300 times the median meter's, as if it were in Wh | The same, for all its readings |
+| Readings of under 5% of the meters before or after all others, as from a wrong clock | Leaves them out of the period |
+| A cumulative register, or intervals of several lengths | Refuses the file, and names the meter or the line |
+| Six equal gaps in a row between a meter's readings, with 18 missing intervals in total | The same, because they are longer intervals |
+| Two or more such gaps, between readings that are 1.5 times the meter's others | Treats those readings as missing, and names the meter |
+
+Exported energy is subtracted, at the same price. It is in the `export` column, or in rows whose unit or `direction` says `export` or `generation`, with one sign throughout.
+An interval that has only an export imports nothing, unless its meter has both rows elsewhere: then it counts as a gap.
+
+| The file is refused if | Set in the TOML file of `--format` |
+|---|---|
+| No reading is positive, or most of a meter's readings from 00:00 to 04:00 are negative | `import_sign = "negative"`, or `"positive"` for real exports |
+| The hour that daylight saving skips has energy, or the meters have the repeated hour once | `time_zone` |
+| An unread column alternates among a few values within a meter, except notes, events and tariff periods | `columns.direction`, `select` or `ignored_columns` |
+
+The table has 400 random assignments of 20,000 simulated meters, with a 5% share for one week, and a policy that raises their use by 5%
+(`python -m tests.reports.meters 20000 0.05 400 0`, and `0.02` last for large meters).
+
+| Fleet | Earlier readings | The interval covers the true `cost`, `event_kw` and `fleet_peak_kw` | `cost` is `higher` |
+|---|---|---|---|
+| Homes | Yes | 96%, 95%, 99% | 100% |
+| Homes | No | 96%, 95%, 99% | 59% |
+| 2% of the meters are 40 times larger | Yes | 97%, 98%, 100% | 41% |
+| 2% of the meters are 40 times larger | No | 97%, 98%, 99% | 2% |
+
+A few large meters dominate a mean, so give them a label and a share of 0 during a small pilot.
+
+Each row is the range of three runs on a busy AMD EPYC. Each step is a new process, whose time includes its imports
+(`POLARS_MAX_THREADS=2 python benchmarks/rollout_report.py DIRECTORY 2000 15`, and `20000 3` with a layout and an order).
+
+| Layout | Rows | Threads | `polars.read_csv` | Reading, times Polars | The whole report, times Polars | Memory |
+|---|---|---|---|---|---|---|
+| Three columns, 15 decimals | 5.8 million | 2 | 1.1 to 1.3 s | 1.5 to 1.9 | 1.8 to 2.4 | 0.6 GiB |
+| | | 8 | 0.7 to 0.8 s | 1.6 to 1.9 | 2.7 to 3.3 | 1.1 GiB |
+| Three columns | 58 million | 2 | 5.2 to 6.2 s | 1.3 to 1.5 | 1.8 to 2.2 | 1.1 GiB |
+| | | 8 | 2.3 to 2.9 s | 1.5 to 2.1 | 2.3 to 3.0 | 2.5 GiB |
+| Green Button | 58 million | 2 | 9 to 13 s | 1.4 to 2.8 | 1.8 to 2.6 | 4.9 GiB |
+| | | 8 | 3.6 to 4.2 s | 1.3 to 1.5 | 1.8 to 2.0 | 7.1 GiB |
+| Smart Meter Texas | 58 million | 2 | 10 to 32 s | 1.0 to 1.2 | 1.0 to 1.4 | 1.2 GiB |
+| ESB Networks, sorted by time | 58 million | 2 | 9 to 17 s | 0.6 to 1.1 | 0.8 to 1.0 | 1.3 GiB |
+| UK Power Networks | 58 million | 2 | 11 to 20 s | 1.1 to 1.5 | 1.2 to 1.9 | 1.2 GiB |

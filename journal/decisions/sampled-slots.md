@@ -68,3 +68,22 @@ One device alone takes 30 µs in a sampled fleet, and 11 µs in an unsampled one
   `Scheduler.expects_submissions` tells a gateway whom to serve first, but only its limit on held submissions uses that so far.
 - `bench ingest` on three cores, which its generators shared, took 3,888 of 5,000 submissions a second without a pause. At 15,000 it had no result after 100 s, so goodput under overload is not shown.
 - The C client does not wait for slots, so few of its submissions count in a sampled fleet.
+
+## The rules and measurements of 0.8.0
+
+The **sample size** is 12 times `target_round_size`, or 3,000. Once a round would have a third more rows, as with 192,000 agents online, only that many of its slots are **sampled**.
+Other devices compute and upload nothing. Firmware of any release follows this, because it is told only of sampled slots.
+
+An agent learns whether a slot is sampled only by asking, and at most 72 rounds ahead. That is the **horizon**, and the agents that asked within it are **seen**.
+Those that were told of a round's slots are its **cohort**: a uniform sample of the seen agents, whichever devices the adversaries brought online.
+So `f` covers 20% of the cohort, which is 27% of the rows with sessions of two hours. It also covers rows beyond the usual count, as far as agents that were seen but used no slot could supply them.
+
+The log commits each round's sampled share one horizon ahead. A fleet that doubles therefore has rounds of 6,000 rows for 36 minutes. Slots beyond three times the sample size are withdrawn.
+These are 200 rounds each of `python -m experiments.sampled_fleet`, with 10,000,000 scripted devices around the real round logic:
+
+| Online | Rounds that commit | Over the bound | Most rows | Rows at the end |
+|---|---|---|---|---|
+| 1,500,000 | 200 | 0 | 3,151 | 2,957 |
+| An outage removes 40% of the honest devices | 200 | 3 | 2,469 | 2,350 |
+| They return | 200 | 0 | 3,844 | 3,018 |
+| 3,000,000, at once | 200 | 0 | 6,108 | 2,996 |

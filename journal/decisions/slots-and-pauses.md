@@ -56,3 +56,17 @@ On separate machines, 150,000 agents joined a cluster that had been idle for fiv
 still open, so the bound assumed six rounds' worth of attackers: 6,113 rows against 10,303 required, then 9,182
 against 11,567, and the first version came five rounds after the fleet. A round without any row now closes its slots.
 So does one with at most 40% of the expected rows ([time-to-target.md](time-to-target.md)).
+
+## The surplus rule of 0.8.0
+
+In an unsampled fleet, agents know their slots for 24 windows. Adversaries can therefore be active with just those of their devices whose slot is in one round.
+So `f` also covers the round's **surplus**: its rows minus those that must be honest. The **expected agents** are the last window's active agents that have a slot in the round.
+The honest rows are at least the slots that 80% of those active agents draw in 99% of rounds, minus one for each expected agent without a row.
+After an outage of up to 480 rounds, the agents that were active before it are expected.
+The surplus counts only as far as 20% of the enrolled devices, and 20% of a window's active ones, could supply it.
+
+If the surplus is half of the rows, or too few pass the filter, the round leaves out rows of unexpected agents, with the outcome `SUPERSEDED`.
+If that does not suffice, it pauses until later rounds add honest rows. Adversaries can thus delay versions, but not stop them.
+
+Rounds of under 150 rows vary enough to pause in this way with no attack. So if `fleet.enrolled_count` exceeds 1.25 times `fleet.online_count`,
+a fleet of under 1,200 gets a lower default `min_window_rounds`, and each agent submits more often.

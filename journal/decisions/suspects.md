@@ -150,3 +150,40 @@ Share of days 5 to 10 with a reported fault, under version 0 with 0.3 K of senso
 | Actuator stuck at the edge of the comfort band | 90 | 100% | 6% | 18% |
 
 The last fault is mostly missed outside summer, probably because the policy itself rarely asks for more than 1 K from that setpoint.
+
+## The rules and measurements of 0.8.0
+
+| List | Devices |
+|---|---|
+| `agents` | Ranked by the evidence against them, with their labels. From a score of 4, `is_suspect` is true. Quarantined devices come last |
+| `sensor_faults` | Those whose controller or `Actor` reported a fault in its last fetch of the period. Only these reports reveal stuck sensors |
+| `underperforming` | Those that report that the policy serves them worse than predicted |
+| `silent` | Those without a submission in the newer half of the period. If under half of the fleet is active, a device must also have submitted in the older half, be online, or have been offline for a whole lease. In a sampled fleet, only the last counts |
+
+A device is a suspect if it reports a fault other than `underperforming`, if most of its submissions are filtered, or if its gradients are unusual and
+the learner's simulator contradicts them. An honest minority opposes the simulator's mean too, above all under an attack. So opposition counts only with an extreme
+norm, with membership in a coalition, or if the gradients are clearly negated. Zero gradients, as from idle equipment, are no evidence.
+Without rounds from the default learner, the score is the distance from the fleet alone.
+
+These runs of `small.toml` have 150 adversaries, and no device reports a fault. The live ones used `fleetgrad fleet`. Their recorded rounds were scored
+at every tenth version. `python -m experiments.suspects scenarios/small.toml` measures a simulated run.
+
+| Attack | Runs | Versions | Adversaries among the first 100 at the end | Most hostile suspects | At the end | Most honest suspects |
+|---|---|---|---|---|---|---|
+| `subgroup_minority` | Two, live | Over 130 | 93, 97 | 7, 7 | 0, 1 | 0 |
+| `subgroup_minority` | Two, simulated | 119, 154 | 65, 48 | 6, 1 | 4, 1 | 0 |
+| `optimal_minority` | One, live | Over 140 | 100 | 149 | 38 | 0 |
+| `alie` | One, simulated | 25 | 100 | 150 | 150 | 0 |
+| `mixed` | One, simulated | 61 | 95 | 50 | 49 | 0 |
+| `sign_flip` | One, simulated | 77 | 93 | 41 | 0 | 0 |
+
+Of 120 `Actor` devices on a local cluster, exactly the 20 faulty ones were suspects (`python -m experiments.faulty_actors 11 90`).
+
+## The faults that `Actor` reports in 0.8.0
+
+| Fault | Any plant | If the observations are those of a building |
+|---|---|---|
+| `INVALID_SENSOR` | A quarter of the observations are not finite | A quarter of the temperatures are 30 K from the preferred one, as in Fahrenheit |
+| `STUCK_SENSOR` | | The temperature did not change in two days under the policy |
+| `STUCK_ACTUATOR` | | A constant setpoint or output explains the readings far better than the actions. An override that lasts for days counts too |
+| `INVALID_REWARD` | A quarter of the rewards are not finite, or each of the last 8 episodes lacks a finite reward in some step | Most rewards are positive, although no price is negative |

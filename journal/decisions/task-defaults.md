@@ -153,3 +153,19 @@ the exploration variance at versions 15 and 45" has it. Where a task gains, `tra
 CartPole on seed 9002 refused 16% of the honest rows. Under `sign_flip` it refused 37%, and then paused for the rest of the run at a return of 347. The norm bound
 came from simulator rows of four episodes, and a row's signal grows with the square root of its episodes. The bound now grows by that factor,
 and both runs end at 500 with no refusal.
+
+## Gymnasium results and version 0 in 0.8.0
+
+These runs have ten honest agents and no ranges. Each figure is the final return of one seed, 9001 or 9002. No run had a rollback.
+
+| Environment | Rounds | Return |
+|---|---|---|
+| LunarLander-v3 | 84 | 260 |
+| Pendulum-v1 | 60 | -144 |
+| Acrobot-v1 | 60 | -85 |
+| CartPole-v1 | 60 | 500 |
+
+With two agents under `optimal_reversal`, Pendulum-v1 has -137 after 72 rounds.
+
+Imitation runs on your simulator, so wrong ranges give a worse version 0. If a building job has any `[environment.simulator]` key, the default schedule is first tuned on that simulator, which takes about 10 s.
+In both stages, a quarter of the tariffs and events are random. Without such a key, the schedule and the buildings are the built-in ones.

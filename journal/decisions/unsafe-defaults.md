@@ -24,3 +24,8 @@ range that ends by 12:00 is still a valid offset, and is read as one unless anot
 | A restore undid later quarantines and rollout changes | Receipts cover them. With no receipt, the rollout restarts at 0 | Always restarting at 0, which ends a running trial for no reason |
 | Old firmware acts in the control group | `rollout report` warns if the cluster predates 0.5.0 | Leaving those devices out: the log does not record firmware |
 | `FleetgradReturnDropped` compared gains across a job update | It compares only where the thermostat's return is equal | Silencing it for a day, just when a drop is most likely |
+
+## Why no rule keeps the margin
+
+No rule could keep the margin. Suppose that a tenth and a fifth of the devices have the same observations, but need opposite actions. Either group may be the adversaries, and the
+cluster sees the same gradients in both cases. On `valve.toml`, a search found no policy that keeps over 0.92 of the gain in both.
