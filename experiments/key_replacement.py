@@ -103,6 +103,8 @@ class FollowingFleet(devices.GeneratedFleet):
             plan_time=math.inf,
             download=None,
         )
+        self._online_devices.discard(old_device)
+        self._online_devices.add(device)
         self._start_download(device, now)
 
     def _deliver_reply(self, packet, now):
@@ -118,8 +120,10 @@ class FollowingFleet(devices.GeneratedFleet):
 
 
 class FollowingWorker(worker.GeneratorWorker):
+    fleet_type = FollowingFleet
+
     def __init__(self, root, generation, *arguments):
-        worker.GeneratedFleet = FollowingFleet
+        worker.GeneratedFleet = self.fleet_type
         super().__init__(*arguments)
         self._fleet.start_following(root, generation)
 
