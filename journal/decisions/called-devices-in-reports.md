@@ -44,4 +44,4 @@ a gap's energy now also runs backwards, which gives 24.0.
 
 Of 21 new events files with a shed of 1 kW, five gave 0.44 to 0.56 kW as a reliable result: `Feeder No`, `all but the hospitals`, `All hospitals`, and `North DR` or `North only` in a descriptive column.
 `all` with any plural had called every device, and only a whole cell was compared with the labels. Now `all` takes only generic nouns, and a label's value among a cell's words makes the metric
-unreliable. That also flags a note such as "wind from the north", which `ignored_columns` settles. A cancellation in free text of another language is still not detected (note-1).
+unreliable. That also flags a note such as "wind from the north", which `ignored_columns` settles. A cancellation in free text of another language was not detected (note-1), until [a closed grammar](free-text-in-events.md).

@@ -121,3 +121,12 @@ def test_standard_time_label_in_summer_is_refused_until_the_option_is_set(tmp_pa
 def test_error_names_the_row_that_is_not_a_range(tmp_path):
     with pytest.raises(InputError, match=r"line 3.*expected a range"):
         InputFiles(tmp_path).read_prices("start,price\n00:00-16:00,0.1\n16:00-,0.4")
+
+
+def test_range_may_have_utc_offsets_as_labels(tmp_path):
+    rows = [
+        "2026-07-13 00:00 (UTC-6) - 2026-07-13 23:00 (UTC+1),0.1",
+        "2026-07-13 16:00 - 2026-07-18 00:00,0.4",
+    ]
+    prices = InputFiles(tmp_path).read_prices("\n".join(["start,price", *rows]))
+    assert prices[14:18, 0].tolist() == [0.1, 0.1, 0.4, 0.4]

@@ -11,7 +11,8 @@ PRICE_HEADERS = {
     0.01: "price (cEUR/kWh);price (c€/kWh);price (€ct/kWh);price (EUR cent/kWh);price [ct/kWh];price_ceur_kwh"
     ";price (USc/kWh);price (GBp/kWh);price (øre/kWh);rate (p/unit);price (¢);price (Rp./kWh);price (ZAc/kWh)"
     ";price_euro_cents_per_kwh;price (cts €/kWh);price (p inc VAT/kWh);price (pence per kW/h)"
-    ";price (cents per kilowatt hour);PRICE_CT_KWH;price (paise/kWh)",
+    ";price (cents per kilowatt hour);PRICE_CT_KWH;price (paise/kWh)"
+    ";price (c$/kWh);price (CA¢/kWh);price (AUc/kWh);price (c€/kWh TTC);price (ct/kWh brutto)",
     0.001: "price (EUR/MWh);price_eur_mwh;PRICE ($/MWH);price (mills/kWh);price (dollars per megawatt-hour)",
     0.0036: "price ($/GJ)",
 }

@@ -97,6 +97,24 @@ def test_target_without_a_label_makes_the_metric_unreliable(tmp_path, header, va
     assert f"column {header} may select devices" in report.warnings[0]
 
 
+@pytest.mark.parametrize(
+    ("header", "values"),
+    [
+        ("notes", ["canicule", "annulé"]),
+        ("notes", ["annulé", "annulé"]),
+        ("status,notes", ["scheduled,", "scheduled,did not take place"]),
+    ],
+)
+def test_note_that_may_cancel_an_event_makes_the_metric_unreliable_until_it_is_ignored(
+    tmp_path, header, values
+):
+    report = report_events(create_calendar(tmp_path, header, values), [True])
+    assert not report.metrics["event_kw"].is_reliable
+    assert 'ignored_columns = ["notes"]' in report.warnings[0]
+    calendar = create_calendar(tmp_path, header, values, ignored_columns=("notes",))
+    assert_full_shed(report_events(calendar, [True, True]))
+
+
 def test_earlier_job_that_did_not_store_its_targets_is_unreliable(tmp_path):
     config, calendar = create_calendar(tmp_path, "region", ["north"], ignored_columns=("region",))
     report = report_events((config, replace(calendar, event_records=None)), [IS_NORTH])

@@ -107,7 +107,7 @@ def _resolve_offset(name: str | None, offset_seconds: int | None) -> int | None:
 @lru_cache(maxsize=4096)
 def _parse_timestamp(text: str, is_day_first: bool) -> datetime:
     # dateutil reads UTC+2 in the POSIX sense, as two hours behind UTC.
-    text = re.sub(r"(?:UTC|GMT)\s*(?=[+-])", "", unicodedata.normalize("NFKC", text).upper())
+    text = re.sub(r"\(?(?:UTC|GMT)\s*([+-][\d:]*)\)?", r"\1", unicodedata.normalize("NFKC", text).upper())
     text, midnight_count = END_OF_DAY_PATTERN.subn("00", text)
     if re.fullmatch(r"\d{1,7}([.,]\d*)?", text):
         raise ValueError("a plain number; format the column as a date and time")

@@ -33,7 +33,7 @@ TIME_PATTERNS = {
 }
 
 _DESCRIPTIVE_NAME = re.compile(
-    r"(.*_)?(id|index|name|label|notes?|comments?|remarks?|description|reason|source|program|period|event)"
+    r"(.*_|event)?(id|index|name|label|notes?|comments?|remarks?|description|reason|source|program|period|event)"
 )
 _SIGNIFICANT_NAME = re.compile(
     r"(^|_)(units?|uom|days?|hours?|tz|dst|utc|end|state|active|test)(_|$)|date(_|$)|time|week|month|year|season"
@@ -148,11 +148,13 @@ class Schema:
         known = {*roles.values(), *map(normalize_name, (*file_format.ignored_columns, *file_format.select))}
         return [name for name in names if name and name not in known]
 
-    def refuse_significant_columns(self, path: Path, unread: Columns, file_format: FileFormat) -> None:
+    def refuse_significant_columns(
+        self, path: Path, columns: Columns, roles: Roles, file_format: FileFormat
+    ) -> None:
         names = [
             name
-            for name, texts in unread.items()
-            if not _is_insignificant(name, texts, self.has_direction, self.stored_names)
+            for name in self.list_unread_columns(columns, roles, file_format)
+            if not _is_insignificant(name, columns[name], self.has_direction, self.stored_names)
         ]
         self.refuse_unread_columns(path, names, file_format)
 
@@ -166,7 +168,7 @@ class Schema:
             )
 
     def read_rows(self, path: Path, file_format: FileFormat) -> tuple[Table, Roles]:
-        """Return the selected rows of a file, and its columns' roles."""
+        """Return the selected rows of a file, and its columns' roles. The caller checks the other columns."""
         table = read_table(path, *self.describe_header(file_format), partial(self._may_be_row, file_format))
         refuse_unnamed_columns(path, table.unnamed_texts)
         for header, values in file_format.list_selections():
@@ -175,15 +177,17 @@ class Schema:
             )
         roles = self.assign_roles(table, file_format)
         self.refuse_rows_above_header(table, roles)
-        unread = self.list_unread_columns(table.columns, roles, file_format)
-        self.refuse_significant_columns(path, {name: table.columns[name] for name in unread}, file_format)
         return table, roles
 
 
 def refuse_unnamed_columns(path: Path, texts: Iterable[str]) -> None:
     """Refuse the cells of the columns without a header, if one names a time, a unit or a status."""
     for text in filter(SIGNIFICANT_VALUE.search, sorted(texts)):
-        raise InputError(f"{path}: the column with the value {text!r} has no header; name it or delete it")
+        raise create_unnamed_column_error(path, text)
+
+
+def create_unnamed_column_error(path: Path, text: str) -> InputError:
+    return InputError(f"{path}: the column with the value {text!r} has no header; name it or delete it")
 
 
 def find_values(path: Path, header: str, texts: list[str], values: tuple[str, ...]) -> list[int]:

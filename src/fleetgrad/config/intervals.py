@@ -25,7 +25,8 @@ ZONE_ADVICE = 'set `time_zone` in the file\'s format, such as "UTC", or "Etc/GMT
 _ZONE_LABEL = rf"\s*[(\[]?(?<![a-z])({ZONE_WORD}|[a-z]+/[a-z_/]+)[)\]]?"
 _LABELLED_TIME = re.compile(rf"(.*?){_ZONE_LABEL}", re.IGNORECASE)
 _DATED_TIME = (
-    rf"\d+[-/.]\d+[-/.]\d+[ T]\d\d?:\d\d(?::\d\d)?(?: ?[AP]M)?(?:Z|[+-]\d\d:\d\d)?(?:{_ZONE_LABEL})?"
+    r"\d+[-/.]\d+[-/.]\d+[ T]\d\d?:\d\d(?::\d\d)?(?: ?[AP]M)?"
+    rf"(?:Z|[+-]\d\d:\d\d| ?\(?(?:UTC|GMT)[+-]\d\d?(?::\d\d)?\)?)?(?:{_ZONE_LABEL})?"
 )
 _TWELVE_HOUR_TIME = re.compile(r"(^|[ T])(0?[1-9]|1[012])(:\d\d){1,2}$")
 _UNAMBIGUOUS_RANGES = [

@@ -39,6 +39,7 @@ _HOURS = {"s": 1 / 3600, "min": 1 / 60, "minute": 1 / 60, "hh": 0.5, "h": 1, "hr
 _DURATION = rf"(\d*)({'|'.join(_HOURS)})s?"
 _NEUTRAL = (
     "in|of|per|price|rate|cost|tariff|spot|unit|(in|ex)[ck]?l?|including|excluding|with|without|vat|gst|tax|net"
+    "|ttc|ht|brutto|netto|mwst|mva|moms|btw|iva"
     "|gross|energy|power|usage|average|avg|mean|total|active|consumption|import|interval|surplus|export|generation"
 )
 _UNIT_WORD = f"{_CURRENCY}|{_SUBUNIT}|{_ENERGY}"
@@ -65,7 +66,8 @@ def _split_words(text: str, is_name: bool = False) -> list[str]:
     text = re.sub(r"(?i)\b([kmg]?w)[ ·⋅*.-]?(?:h|hours?|hrs?|stunden?|heures?)\b", r"\1h", text)
     text = re.sub(r"(?i)/|\b(?:pro|pr|par|por|je)\b", " per ", re.sub(r"(?i)\bppkwh\b", "p/kWh", text))
     text = re.sub(r"(?i)\b(\d+)[ -](?=(min|minute|h|hour)s?\b)", r"\1", re.sub("(?i)half.hour", "hh", text))
-    currency, gap = f"(?:{_CURRENCY}|us)", "(?:[ -](?=cent|pence))?" if is_name else "[ -]?"
+    text = re.sub(r"\bc\$(?=.*W)", "¢", text)  # a header in lowercase may have had the Canadian C$
+    currency, gap = f"(?:{_CURRENCY}|us|ca|au|nz)", "(?:[ -](?=cent|pence))?" if is_name else "[ -]?"
     text = re.sub(
         rf"(?i)(?<!\w)(?:{currency}{gap})?({_SUBUNIT})(?:(?!\$){gap}{currency})?(?![\w$])", r" \1 ", text
     )

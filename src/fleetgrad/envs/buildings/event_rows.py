@@ -1,12 +1,19 @@
 """Which rows of an events file are events. Invariant: a flag or a status is applied or refused."""
 
+import logging
 import re
 from pathlib import Path
 
-from fleetgrad.config.columns import TIME_PATTERNS, TIME_SUFFIX, Roles, Schema
+from fleetgrad.config.columns import TIME_PATTERNS, TIME_SUFFIX, Roles, Schema, create_unnamed_column_error
 from fleetgrad.config.environment import FileFormat
 from fleetgrad.config.switches import FALSE, TRUE, is_varying_flag
 from fleetgrad.config.tables import Table, normalize_name
+from fleetgrad.envs.buildings.event_texts import (
+    ID_COLUMN,
+    NOTE_COLUMN,
+    describe_unexplained_text,
+    find_unexplained_text,
+)
 
 DEVICE_COLUMN = re.compile(
     r"(target_)?(device|meter|agent|ven|resource|target|site|building|home)(_?(id|name))?s?"
@@ -20,7 +27,8 @@ _SCHEMA = Schema(
     TIME_PATTERNS
     | {
         "announced": f"(announced|announcement|notified|notification){TIME_SUFFIX}",
-        "status": "(event_?)?(status|state)|(is_?)?(active|enabled|called)|is_(dr_)?event|(dr_|event_)+flag",
+        "status": "((oadr|ei)?_?event_?)?(status|state)|(is_?)?(active|enabled|called)"
+        "|is_(dr_)?event|(dr_|event_)+flag",
         "cancelled": f"(is_?)?cancell?(ed|ation){TIME_SUFFIX}",
     },
     (("start",), ("end",)),
@@ -28,28 +36,42 @@ _SCHEMA = Schema(
     has_direction=False,
     stored_names=TARGET_COLUMN.pattern,
 )
-_CANCELLED_STATUS = re.compile(f"(?i)cancell?ed|withdrawn|inactive|disabled|deleted|{FALSE}")
+_CANCELLED_STATUS = re.compile(f"(?i)cancell?ed|withdrawn|inactive|disabled|deleted|(?-i:none|NONE)|{FALSE}")
+"""OpenADR's `none` is no event, but Python writes `None` for a missing value."""
 _ACTIVE_STATUS = re.compile(
-    f"(?i)|far|near|active|called|completed?|confirmed|dispatched|scheduled|enabled|{TRUE}"
+    f"(?i)|far|near|active|called|completed?|confirmed|dispatched|scheduled|upcoming|ended|finished|enabled|{TRUE}"
 )
 _NO_EVENT = re.compile(f"(?i){FALSE}|none|normal|non.?event|baseline|control|forecast|proposed|tentative")
-_FREE_TEXT_NAME = re.compile(r".*(id|index|number|notes?|comments?|remarks?|priority)")
+
+logger = logging.getLogger(__name__)
 
 
-def _refuse_flag_columns(table: Table, roles: Roles, file_format: FileFormat) -> None:
-    """In a series of adjacent rows, any column with a few values may mark the events, in any words."""
+def _check_unread_columns(table: Table, roles: Roles, file_format: FileFormat) -> None:
+    """Refuse a column that may mark the events. Warn of unexplained text that seems to describe them.
+
+    In a series of adjacent rows, any column with a few values may mark the events.
+    """
     starts, ends = (table.columns[roles[role]] for role in ("start", "end"))
-    is_series = 2 * sum(map(set(ends).__contains__, starts)) > len(starts)
-
-    def is_flag(name: str) -> bool:
-        values = set(table.columns[name])
-        if is_series and 1 < len(values) <= len(starts) / 3 and not TARGET_COLUMN.fullmatch(name):
-            return True
+    is_series, marking_names = 2 * sum(map(set(ends).__contains__, starts)) > len(starts), []
+    for name in _SCHEMA.list_unread_columns(table.columns, roles, file_format):
+        texts, is_note = table.columns[name], NOTE_COLUMN.fullmatch(name)
+        values, is_target = set(texts), TARGET_COLUMN.fullmatch(name)
+        text = None if is_target else find_unexplained_text(name, texts)
+        has_classes = len(values) > 1 and ("" in values or len(values) < len(texts))
         has_flags = is_varying_flag(values) or any(map(_NO_EVENT.fullmatch, values))
-        return has_flags and not _FREE_TEXT_NAME.fullmatch(name)
-
-    names = _SCHEMA.list_unread_columns(table.columns, roles, file_format)
-    _SCHEMA.refuse_unread_columns(table.path, list(filter(is_flag, names)), file_format)
+        if (
+            (is_series and 1 < len(values) <= len(texts) / 3 and not is_target)
+            or (has_flags and not is_note and not ID_COLUMN.fullmatch(name))
+            or (text is not None and has_classes and not (is_note and "status" in roles))
+        ):
+            marking_names.append(name)
+        elif text is not None:
+            logger.warning("%s: %s", table.path, describe_unexplained_text(name, text))
+    _SCHEMA.refuse_unread_columns(table.path, marking_names, file_format)
+    texts = sorted(map(str.strip, table.unnamed_texts))
+    text = max(texts) if is_varying_flag(texts) and len(starts) > 2 else find_unexplained_text("note", texts)
+    if text is not None:
+        raise create_unnamed_column_error(table.path, text)
 
 
 def _find_cancelled_rows(table: Table, roles: Roles, file_format: FileFormat) -> set[int]:
@@ -82,5 +104,6 @@ def read_event_rows(path: Path, file_format: FileFormat) -> tuple[Table, Roles, 
         problem = f"line {cancelled_lines[keys[index]]} cancels the same event; keep only its latest row"
         raise table.create_error(index, roles["start"], problem)
     table = table.select_rows(indexes)
-    _refuse_flag_columns(table, roles, file_format)
+    _SCHEMA.refuse_significant_columns(path, table.columns, roles, file_format)
+    _check_unread_columns(table, roles, file_format)
     return table, roles, len(cancelled_indexes)

@@ -49,7 +49,9 @@ def _parse_weekdays(table: Table, roles: Roles) -> BoolArray:
 class _Tariff:
     def __init__(self, config: CalendarConfig) -> None:
         self._config = config
-        self._table, self._roles = _SCHEMA.read_rows(Path(config.tariff_file), config.tariff_format)
+        path = Path(config.tariff_file)
+        self._table, self._roles = _SCHEMA.read_rows(path, config.tariff_format)
+        _SCHEMA.refuse_significant_columns(path, self._table.columns, self._roles, config.tariff_format)
         if not self._table.line_numbers:
             raise InputError(f"{config.tariff_file}: no rows below the header")
         self.times = TimeColumns(

@@ -1,7 +1,7 @@
 """Which meters each event called, and their power while they were called.
 
 Invariant: a meter's reading counts in `event_kw` only if events that called its device cover the interval.
-A column of the events file that may select devices is applied, or makes the metric unreliable.
+A column of the events file that may select devices or events is applied, or makes the metric unreliable.
 """
 
 import re
@@ -16,6 +16,7 @@ from fleetgrad.config.switches import FALSE, TRUE
 from fleetgrad.config.tables import normalize_name
 from fleetgrad.envs.buildings.calendar import is_within_calendar, resample_calendar
 from fleetgrad.envs.buildings.event_rows import DEVICE_COLUMN, TARGET_COLUMN
+from fleetgrad.envs.buildings.event_texts import describe_unexplained_text, find_unexplained_text
 from fleetgrad.reports.rollout.calendars import CommittedCalendar
 
 LabelHistory = Mapping[str, Sequence[tuple[float, Mapping[str, str]]]]
@@ -95,8 +96,9 @@ class _Targets:
     ) -> BoolArray | bool:
         file_format, events = committed.config.events_format, committed.calendar.event_records
         ignored_names = set(map(normalize_name, file_format.ignored_columns))
+        selected_names = set(map(normalize_name, file_format.select))
         if not events:
-            if names := {*ignored_names, *map(normalize_name, file_format.select)} & self._values.keys():
+            if names := (ignored_names | selected_names) & self._values.keys():
                 self.problem = f"release 0.7.0 did not store the events' column {min(names)}; pass --scenario"
             return True
         keys = {}
@@ -104,6 +106,10 @@ class _Targets:
             values = set[str]().union(*map(_split_targets, {event.cells[column] for event in events}))
             if key := self._find_key(column, values, column in ignored_names):
                 keys[column] = key
+            elif column not in ignored_names | selected_names and not TARGET_COLUMN.fullmatch(column):
+                text = find_unexplained_text(column, [event.cells[column] for event in events])
+                if text is not None:
+                    self.problem = f"{describe_unexplained_text(column, text)}, and pass --scenario"
         if not keys:
             return True
         seconds = np.zeros((len(self._names), len(starts)), np.float32)

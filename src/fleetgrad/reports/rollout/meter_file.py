@@ -141,7 +141,7 @@ class _MeterFile:
         for line_number in self._first_rows.filter("#extra")["#line"]:
             raise InputError(f"{path}, line {line_number}: more than the header's {len(names)} fields")
         texts_by_name = {name: self.create_table(name).columns[name] for name in unread}
-        METER_SCHEMA.refuse_significant_columns(path, texts_by_name, self.format)
+        METER_SCHEMA.refuse_significant_columns(path, texts_by_name, {}, self.format)
         varying_names = [name for name, texts in texts_by_name.items() if len(set(texts)) > 1]
         channel_names = find_channel_columns(self.rows, self.roles["meter"], varying_names)
         METER_SCHEMA.refuse_unread_columns(path, channel_names, self.format)
