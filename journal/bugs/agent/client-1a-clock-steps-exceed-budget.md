@@ -1,4 +1,4 @@
-# client-1a: Forward steps of the clock at restarts exceed a full budget (open)
+# client-1a: Forward steps of the clock at restarts exceed a full budget
 
 Found by reading the fix of [client-1](client-1-short-sessions-silence-agent.md), which introduced it.
 
@@ -24,3 +24,5 @@ Without replies no rule can do both: hourly sessions and immediate restarts with
 An outage of the cluster refutes a correct clock too, so that needs the cluster's time in the reply. This protocol change was not tried.
 
 **Test.** `test_full_budget_holds_if_the_clock_steps_forward_at_each_restart` in tests/known_issues/test_clients.py is expected to fail.
+
+**0.8.0** closes this bug: see [budget-across-restarts](../../decisions/budget-across-restarts.md).

@@ -1,4 +1,4 @@
-# lease-5: A return to the original state directory undoes a stop (open)
+# lease-5: A return to the original state directory undoes a stop
 
 Found by a model tester of the device fixes. A firmware update copied the state to a second slot, which received the stop. An offline start of the first slot acted.
 
@@ -8,3 +8,5 @@ Found by a model tester of the device fixes. A firmware update copied the state 
 It is a further case of [recorded-8](recorded-8-disk-refuses-a-stop.md), and lasts until the next exchange or the end of the lease. Slots that share one state directory avoid it.
 
 **Test.** `test_return_to_the_original_state_directory_does_not_undo_a_stop` in tests/known_issues/test_clients.py is expected to fail.
+
+**0.8.0** closes this bug: see [boot-bound-lease](../../decisions/boot-bound-lease.md).

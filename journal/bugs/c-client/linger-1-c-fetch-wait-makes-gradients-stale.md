@@ -1,4 +1,4 @@
-# linger-1: the wait in C `fetch` makes gradients `STALE` on slow links (open)
+# linger-1: the wait in C `fetch` makes gradients `STALE` on slow links
 
 Found by a model tester of the fix of [counter-2](../stop-counts/counter-2-retries-hide-c-device.md), whose cost it is.
 
@@ -25,3 +25,5 @@ Two prototypes were each run once against a scripted gateway with a round trip o
 ## Test
 
 `tests/known_issues/test_clients.py::test_retries_do_not_delay_a_c_fetch_on_a_link_that_was_slow_before`.
+
+**0.8.0** closes this bug: see [c-state-machine](../../decisions/c-state-machine.md).

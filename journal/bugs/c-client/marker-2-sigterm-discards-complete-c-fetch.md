@@ -1,4 +1,4 @@
-# marker-2: SIGTERM discarded a complete C `fetch` (open after a rollback)
+# marker-2: SIGTERM discarded a complete C `fetch`
 
 Found by a model tester, as a regression of the fix of [counter-2](../stop-counts/counter-2-retries-hide-c-device.md).
 With a round trip of 10 s and SIGTERM after 15 s, as from `timeout 15`, no `fetch` printed a result.
@@ -16,3 +16,5 @@ In the tester's script 10 of 10 such fetches now print a lease. SIGINT and `subm
 The second case is deliberate. timeout(1) returns 124 whatever the program's status, so the caller may keep its old parameters.
 Completing that `fetch` would create `state/permission` for rolled-back parameters, and no later `fetch` would print `is_rolled_back`.
 The expected failure is `test_c_fetch_prints_its_download_after_a_rollback_despite_sigterm` in tests/known_issues/test_clients.py.
+
+**0.8.0** closes this bug: see [c-state-machine](../../decisions/c-state-machine.md).

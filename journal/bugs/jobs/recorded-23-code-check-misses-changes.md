@@ -1,4 +1,4 @@
-# recorded-23: The check for changed environment code misses changes (partly fixed)
+# recorded-23: The check for changed environment code misses changes
 
 Found by the project's earlier work. [The check](../../decisions/job-in-the-log.md) passed a discomfort weight changed by 0.01%, an Acrobot mass times 1.001, and
 any change that the probe's actions do not reach. It was tried on one CPU architecture.
@@ -11,3 +11,5 @@ That is fixed as [admin-2](admin-2-penalty-hides-changed-reward.md).
 
 **Status.** These fixes cover environments that do not amplify a perturbation. Smooth changes of the others, and changes that the probe does not reach,
 are still missed. The two small changes above were not tried again.
+
+**0.8.0** closes this bug: see [job-safety-validator](../../decisions/job-safety-validator.md).

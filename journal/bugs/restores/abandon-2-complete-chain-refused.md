@@ -1,4 +1,4 @@
-# abandon-2: A complete chain of restores by 0.6.0 is refused (open)
+# abandon-2: A complete chain of restores by 0.6.0 is refused
 
 Found by a model tester on a live cluster. The error names a quarantine that the restored cluster had released (1 of 2 runs). It is a regression of the fixes of skip-1 and skip-2, which stay because those bugs let excluded devices act.
 
@@ -10,3 +10,5 @@ That risk is by reading. In one live history of that kind, 0.6.0 kept the quaran
 `--skip-failed-receipts` keeps the restored cluster's value.
 
 **Test.** The expected failure with this ID is in tests/server/test_restored_epochs.py.
+
+**0.8.0** closes this bug: see [restore-from-the-repository](../../decisions/restore-from-the-repository.md).

@@ -1,4 +1,4 @@
-# actor-2: With 3 of 24 readings missing, a lasting drop made `Actor` run trials without end (open)
+# actor-2: With 3 of 24 readings missing, a lasting drop made `Actor` run trials without end
 
 Found by a model tester on a live cluster, as a regression of variant-1. After all costs rose by half, a policy that won every trial acted on 233 of 365 days, and no fault was reported.
 
@@ -22,3 +22,5 @@ In 105 combinations of returns and gaps, the fix raises no harmful policy's shar
 
 **Limit of the reverted fix.** Each further drop costs three trials, so a good policy acts in 0.85 of the episodes through strong seasons (before: 0.82; with all readings: 0.95).
 With returns of 0 or 1, the repeated trials still refuse it by chance (0.53; before: 0.46). Trials that lack a return, or whose fallback is partial, repeat as before.
+
+**0.8.0** closes this bug: see [randomized-return-check](../../decisions/randomized-return-check.md).

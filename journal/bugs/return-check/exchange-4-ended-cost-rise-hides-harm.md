@@ -1,4 +1,4 @@
-# exchange-4: Harm that starts soon after a large rise of the returns is not noticed (open)
+# exchange-4: Harm that starts soon after a large rise of the returns is not noticed
 
 Found by a model tester on a live cluster, also in release 0.6.0. Costs rose by half on days 60 to 99. A policy that was harmful from day 140 or 160 acted on 365 of 365 days, and on 40 if it was harmful from day 200.
 
@@ -47,3 +47,5 @@ Every attempt makes a case of plain use worse, so none was kept or ported to C. 
 Each added trial has the known faults of trials: four pairs miss rare gains ([trial-1](trial-1-rare-events-omitted.md)), and partial episodes repeat it ([actor-2](actor-2-endless-trials.md)).
 
 **Test.** `test_ended_cost_rise_hides_no_harm_in_complete_episodes` in tests/known_issues/test_controller.py is expected to fail.
+
+**0.8.0** closes this bug: see [randomized-return-check](../../decisions/randomized-return-check.md).

@@ -1,4 +1,4 @@
-# count-7: A device whose reply was lost leaves `rolled_back_count` (open)
+# count-7: A device whose reply was lost leaves `rolled_back_count`
 
 Found by a model reviewer, by reading. On a cluster, two acting devices gave a `rolled_back_count` of 2 after a rollback. One fetched twice and discarded both replies, and the count fell to 1.
 An agent repeats its request, so the error lasts only if it goes offline first or all replies to it are lost.
@@ -14,3 +14,5 @@ did get the rollback, for up to an hour while online and 96 hours otherwise, aga
 An acknowledgement would need new firmware.
 
 **Test.** The expected failure is `test_device_that_lost_the_reply_with_a_rollback_lacks_it` in tests/known_issues/test_operator.py.
+
+**0.8.0** closes this bug: see [acknowledged-stops](../../decisions/acknowledged-stops.md).

@@ -1,4 +1,4 @@
-# counter-2: A C fetch's own retries hid it from the counts (open for the program of 0.6.0)
+# counter-2: A C fetch's own retries hid it from the counts
 
 Found by a model tester on a live cluster. With 10 s of delay each way, 6 devices held a lease, and `unstopped_count` was 0 after a stop just after their fetches.
 
@@ -16,3 +16,5 @@ While the version is unchanged, a retry looks like a new fetch. The activity `of
 
 **Open.** The C program of 0.6.0 still exits early. Its expected failure is in tests/known_issues/test_delayed_fetch_in_gap.py.
 A reply that arrives after the wait, or after a kill, is lost as in [count-7](count-7-lost-reply-hides-rolled-back-device.md).
+
+**0.8.0** closes this bug: see [acknowledged-stops](../../decisions/acknowledged-stops.md).

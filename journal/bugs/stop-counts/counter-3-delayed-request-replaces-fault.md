@@ -1,4 +1,4 @@
-# counter-3: A delayed request replaced a newer fault (open for other activities)
+# counter-3: A delayed request replaced a newer fault
 
 Found by a model tester on a live cluster. With one request delayed by 9 s, 12 of 12 faulty devices showed as `latest_version`.
 
@@ -14,3 +14,5 @@ The tester's script now shows 12 of 12 as `faulty`.
 **Open.** A delayed request still replaces any other activity. In the script, 12 stopped devices showed as `latest_version` and unstopped until their next fetch.
 Preferring the higher counter's `off` was rejected by reading: it would conceal the activity of a device whose counter restarted.
 The expected failure is in tests/known_issues/test_delayed_fetch_in_gap.py.
+
+**0.8.0** closes this bug: see [acknowledged-stops](../../decisions/acknowledged-stops.md).

@@ -1,4 +1,4 @@
-# ledger-2: a returning replica's saved clock sample makes expired leases count again (open)
+# ledger-2: a returning replica's saved clock sample makes expired leases count again
 
 **Found by** a model tester, with libfaketime in the replicas' processes. The samples came with the fix of skew-1.
 
@@ -12,3 +12,5 @@ With 6 hours, they were 5 at hour 100 and 0 at hour 190. Without an error, they 
 a subtraction would discard a sample that is still needed, and could hide devices that may act. That is worse than the overcount.
 
 **Test.** `tests/known_issues/test_saved_clock_samples.py`, a strict expected failure.
+
+**0.8.0** closes this bug: see [acknowledged-stops](../../decisions/acknowledged-stops.md).
