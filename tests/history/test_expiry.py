@@ -72,3 +72,12 @@ def test_expiry_is_accepted_only_from_its_first_possible_round(name):
 )
 def test_age_excuses_no_other_answer(sequence, base_version, codes, expected):
     assert list_violations(create_answers(sequence, base_version, codes), create_aged_log(1100)) == expected
+
+
+@pytest.mark.parametrize(
+    ("gap_size", "number_count", "expected"), [(4096, 2, []), (4097, 64, [COMMITTED]), (4097, 65, [])]
+)
+def test_large_gap_expires_only_beyond_the_limit_of_ranges(gap_size, number_count, expected):
+    records = [create_record(1 + index * (gap_size + 1), STALE) for index in range(number_count)]
+    log = create_log(create_round(0, 0, *records), *(create_round(index, 0) for index in range(1, 520)))
+    assert list_violations(create_answers(3, 0, [CONFLICT]), log) == expected

@@ -8,6 +8,8 @@ JOIN_ROUND_COUNT, JOIN_DECISION_COUNT = 512, 1 << 21
 """A decided number joins its agent's ranges no sooner than after this many rounds, or this many decisions."""
 RETAINED_ROUND_COUNT = 1024
 """No replica prunes a decision sooner."""
+MAX_JOINED_GAP, MAX_RANGE_COUNT = 4096, 64
+"""A larger gap becomes part of a range only if the agent would otherwise have more ranges."""
 
 
 class ExpiryModel:
@@ -38,10 +40,13 @@ class ExpiryModel:
         for decided_sequence, round_index in decisions:
             if decided_sequence == sequence:
                 return round_index + RETAINED_ROUND_COUNT
-        lower_round = next((index for number, index in decisions if number < sequence), None)
-        higher_round = next((index for number, index in decisions if number > sequence), None)
-        if lower_round is None or higher_round is None:
-            return len(self._versions)
-        round_index = max(lower_round, higher_round)
-        join_count = self._decision_counts[round_index] + JOIN_DECISION_COUNT
-        return min(round_index + JOIN_ROUND_COUNT, bisect_left(self._decision_counts, join_count))
+        lower, higher = -math.inf, math.inf
+        for decision_count, (number, round_index) in enumerate(decisions, 1):
+            lower, higher = (
+                (max(lower, number), higher) if number < sequence else (lower, min(higher, number))
+            )
+            gap_size = higher - lower - 1
+            if gap_size <= MAX_JOINED_GAP or (decision_count > MAX_RANGE_COUNT and gap_size < math.inf):
+                join_count = self._decision_counts[round_index] + JOIN_DECISION_COUNT
+                return min(round_index + JOIN_ROUND_COUNT, bisect_left(self._decision_counts, join_count))
+        return len(self._versions)
