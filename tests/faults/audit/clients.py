@@ -2,7 +2,9 @@
 
 import contextlib
 import json
+import os
 import shlex
+import signal
 import socket
 import subprocess
 import sys
@@ -18,14 +20,19 @@ from fleetgrad.agent.controller import Agent
 from fleetgrad.agent.identity import read_identity
 from fleetgrad.agent.store import FileStore
 from fleetgrad.agent.transports import UdpTransport
+from fleetgrad.config.replica import ClusterLayout
+from fleetgrad.deployment.creation import read_repository_url
+from fleetgrad.repository.keys import read_recovery_key
+from fleetgrad.repository.log import open_repository
+from fleetgrad.repository.stores import open_store
+from fleetgrad.server.admin.api import GetServerKey
+from fleetgrad.server.admin.documents import ServerKey
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.simulation.history.events import FORMAT_VERSION, ClientHeader
 from fleetgrad.simulation.history.recorder import EventListener
 from fleetgrad.storage.archive import Archive
-from tests.faults.audit.permissions import DEVICE_LEASE_SECONDS
+from tests.faults.audit.records import ADMINISTRATOR, DEVICE_LEASE_SECONDS, DEVICE_TIME_SCALE
 
-DEVICE_TIME_SCALE = 360
-"""Devices fetch every 10 s, and their lease of 3 hours expires during an outage."""
 application = typer.Typer()
 
 
@@ -69,25 +76,51 @@ def run_devices(provisioning_directory: Path, state_directory: Path, history_dir
                 transport.send_request(transmission)
 
 
+def run_command(arguments, directory):
+    program = [sys.executable, "-m", "fleetgrad", *arguments, "--json", "--directory", directory]
+    start_time = time.time()
+    result = subprocess.run(program, capture_output=True, text=True, check=False)
+    return {
+        "start_time": start_time,
+        "end_time": time.time(),
+        "arguments": arguments,
+        "exit_code": result.returncode,
+        "output": json.loads(result.stdout or "null"),
+        "error": result.stderr,
+    }
+
+
 @application.command()
-def run_commands(schedule_name: str, cluster_directory: Path, output_path: Path):
-    """Run an operator's schedule of schedule.toml, and record each command's interval and exit code."""
+def run_commands(schedule_name: str, cluster_directory: Path, output_path: Path, repository_process_id: int):
+    """Run an operator's schedule of schedule.toml. Record each command, and then the repository's head."""
     schedule = tomllib.loads(Path(__file__).with_name("schedule.toml").read_text())[schedule_name]
-    first_time = time.time()
+    layout, is_frozen, first_time = ClusterLayout(cluster_directory), False, time.time()
+    store = open_store(read_repository_url(layout))
+    repository = open_repository(store, read_recovery_key(layout.recovery_key_path))
     with output_path.open("x", buffering=1) as output_file:
-        for seconds, command in schedule:
+        for seconds, command, *operators in schedule:
             time.sleep(max(first_time + seconds - time.time(), 0))
-            start_time, arguments = time.time(), shlex.split(command)
-            program = [sys.executable, "-m", "fleetgrad", *arguments, "--directory", cluster_directory]
-            exit_code = subprocess.run(program, check=False).returncode
-            print(json.dumps([start_time, time.time(), arguments, exit_code]), file=output_file)
+            if command in ("freeze_repository", "thaw_repository"):
+                is_frozen = command == "freeze_repository"
+                os.kill(repository_process_id, signal.SIGSTOP if is_frozen else signal.SIGCONT)
+                continue
+            [operator], arguments = operators or [ADMINISTRATOR], shlex.split(command)
+            if arguments[:2] == ["operators", "add"]:
+                arguments += ["--output-directory", str(cluster_directory / arguments[2])]
+            record = run_command(arguments, cluster_directory / operator)
+            repository_index = 0 if is_frozen else repository.read_head().head_index
+            record |= {"operator": operator, "repository_index": repository_index}
+            print(json.dumps(record), file=output_file)
 
 
 @application.command()
 def export_logs(cluster_directory: Path, output_directory: Path):
-    """Write each replica's whole log, with the rounds that it has pruned, as an archive for the checkers."""
+    """Write each replica's whole log, with the rounds that it has pruned, and the current server key."""
     output_directory.mkdir()
-    for replica in AdminClient(cluster_directory).replicas:
+    client = AdminClient(cluster_directory)
+    server_key = client.send_as_replica(GetServerKey(includes_private_key=True), ServerKey)
+    (output_directory / "server.key").write_bytes(server_key.private_key)
+    for replica in client.replicas:
         with contextlib.closing(Archive(output_directory / f"{replica.name}.sqlite")) as archive:
             for page in AdminClient(cluster_directory, replica_name=replica.name).iterate_entry_pages():
                 archive.append_entries(page)

@@ -1,98 +1,128 @@
-"""Checks "stop means stop" against what the operator was told. It imports nothing from fleetgrad.
-
-Usage: python -m tests.faults.audit.permissions COMMANDS_FILE ARCHIVE HISTORY_DIRECTORY...
-
-The archive supplies only the key of the rollout's hash. Commands must be sequential, and without labels.
-"""
+"""Checks each reply's permission against the log, and each agent's acting against its replies."""
 
 import hashlib
-import json
 import math
-import sys
 from collections import defaultdict
-from pathlib import Path
+from functools import cache
 
-from msgspec import msgpack
+from tests.faults.audit.log import DEFAULT_LEASE_SECONDS, REVOKED
+from tests.faults.audit.records import DEVICE_LEASE_SECONDS, DEVICE_PREFIX, HOSTILE_PREFIX
 
-from tests.faults.audit.checker import Findings, read_entries, read_events
-
-DEVICE_LEASE_SECONDS = 30
-"""Of the agents named device-*, on the history's clock. The others' leases outlast the history."""
-CLOCK_SKEW_SECONDS = 0.1
 POLL_SECONDS = 1.0
 """An agent records a poll's requests, and saves its state, before it records an expiry."""
 REVOKED_REFUSAL = 8
+NO_PROMOTION, CANARY = -1, 0
 
 
-def read_rollout_key(entries):
-    for data in reversed(entries):
-        match msgpack.decode(data[1:])[4]:
-            case ["rollout", key, *_] | ["genesis", *_, ["rollout", key, *_]]:
-                return key
-    return b""
-
-
+@cache
 def compute_rollout_rank(key, name):
     agent_id = int.from_bytes(hashlib.blake2b(name.encode(), digest_size=16).digest()[:8], "little") % 2**63
     digest = hashlib.blake2b(agent_id.to_bytes(8, "little"), key=key, digest_size=8).digest()
     return int.from_bytes(digest, "little") / 2**64
 
 
-def list_possible_permissions(commands, name, rank, send_time, reply_time):
-    """A command that failed, or that overlaps the request, may or may not have taken effect."""
-    fractions, revocations = {1.0}, {False}
-    for start_time, end_time, arguments, exit_code in commands:
-        if start_time > reply_time + CLOCK_SKEW_SECONDS:
-            break
-        is_acknowledged = exit_code == 0 and end_time < send_time - CLOCK_SKEW_SECONDS
-        match arguments:
-            case ["rollout", "set", fraction]:
-                fractions = {float(fraction), *(() if is_acknowledged else fractions)}
-            case ["agents", "revoke", *names] if name in names:
-                revocations = {True, *(() if is_acknowledged else revocations)}
-    return {rank < fraction and not is_revoked for fraction in fractions for is_revoked in revocations}
+def is_permitted(state, name):
+    return name not in state.revoked_names and compute_rollout_rank(state.rollout_key, name) < state.fraction
 
 
-def audit_permissions(events, commands, rollout_key):
-    findings, send_times, acting_names = Findings(), {}, set()
-    stop_times, expiry_times = defaultdict(lambda: -math.inf), defaultdict(lambda: -math.inf)
-    for kind, time, name, *fields in events:
-        match kind, fields:
-            case "request", [counter, *_]:
-                send_times[name, counter] = time
-                if name in acting_names:
-                    is_leased = time < expiry_times[name] + POLL_SECONDS
-                    findings.check_promise("permission_leased", is_leased, name, time)
-            case "permission", [True, *_]:
-                acting_names.add(name)
-                findings.check_promise("permission_leased", time < expiry_times[name], name, time)
-            case "permission", [False, *_] if name in acting_names:
-                acting_names.remove(name)
-                is_stopped = expiry_times[name] == -math.inf
-                findings.counts["stops" if is_stopped else "expiries and restarts"] += 1
-            case "refusal", [_, reason, *_] if reason == REVOKED_REFUSAL:
-                stop_times[name], expiry_times[name] = math.inf, -math.inf
-            case "refusal", [_, _, True]:  # a stop from a replica without a quorum
-                stop_times[name], expiry_times[name] = max(stop_times[name], time), -math.inf
-            case ("reply", [counter, _, _, _, bool(may_act), *_]) | ("poll", [counter, may_act, *_]):
-                send_time, rank = send_times[name, counter], compute_rollout_rank(rollout_key, name)
-                is_possible = may_act in list_possible_permissions(commands, name, rank, send_time, time)
-                findings.check_promise("permission_committed", is_possible, name, send_time, may_act)
-                if not may_act:
-                    stop_times[name], expiry_times[name] = max(stop_times[name], time), -math.inf
-                elif send_time > stop_times[name]:
-                    lease_seconds = DEVICE_LEASE_SECONDS if name.startswith("device-") else math.inf
-                    expiry_times[name] = max(expiry_times[name], send_time + lease_seconds)
-    return findings.create_report()
+def get_stable_version(state, name):
+    if (policy := state.stable_policy) is None:
+        return NO_PROMOTION
+    return CANARY if compute_rollout_rank(policy.key, name) < policy.canary_fraction else policy.version
 
 
-if __name__ == "__main__":
-    if len(sys.argv) < 4:
-        sys.exit(__doc__)
-    report = audit_permissions(
-        (event for directory in sys.argv[3:] for event in read_events(directory)),
-        list(map(json.loads, Path(sys.argv[1]).read_text().splitlines())),
-        read_rollout_key(read_entries(sys.argv[2])),
+def check_reply(log, states, name, seen_version, fields, is_poll):
+    """Some head between the request and the reply must explain each field."""
+    may_act, is_rolled_back, lease_seconds, stable_version = fields
+    is_possible = any(
+        may_act == is_permitted(state, name) and is_rolled_back == (state.rollback_version > seen_version)
+        for state in states
     )
-    print(json.dumps(report))
-    sys.exit(bool(report["violation_counts"]) or not report["checked_counts"])
+    log.check_promise("permission_committed", is_possible, name, states[0].round_count, fields)
+    if may_act and lease_seconds is not None:
+        max_seconds = max(state.lease_seconds for state in states)
+        # A fetch without sections gets the default lease.
+        is_default = lease_seconds == DEFAULT_LEASE_SECONDS and not is_poll and stable_version is None
+        log.check_promise("lease_duration", lease_seconds <= max_seconds or is_default, name, lease_seconds)
+    if stable_version is not None:
+        is_possible = any(stable_version == get_stable_version(state, name) for state in states)
+        log.check_promise("stable_policy", is_possible, name, states[0].round_count, stable_version)
+
+
+class Lease:
+    """The rules of "Permission to act" in docs/protocol.md, on the history's clock."""
+
+    def __init__(self):
+        self.stop_time = self.renewal_time = self.expiry_time = -math.inf
+
+    def add_stop(self, time):
+        self.stop_time, self.expiry_time = max(self.stop_time, time), -math.inf
+
+    def add_renewal(self, send_time, seconds):
+        if send_time >= max(self.stop_time, self.renewal_time):
+            self.renewal_time, self.expiry_time = send_time, send_time + seconds
+
+
+def check_permissions(log, events):
+    """Return the (name, start time, end time) of each period in which an agent acted."""
+    requests, leases, start_times, periods = {}, defaultdict(Lease), {}, []
+    follows_key = {}
+    for kind, time, name, *fields in events:
+        lease = leases[name]
+        if kind == "request":
+            counter, seen_version, target_version, *_ = fields
+            requests[name, counter] = time, seen_version, target_version
+            if name in start_times:
+                log.check_promise("permission_leased", time < lease.expiry_time + POLL_SECONDS, name, time)
+            if name.startswith((DEVICE_PREFIX, HOSTILE_PREFIX)):
+                state = log.list_states(time, time)[0]
+                if state.replacement_count and name not in state.revoked_names:
+                    follows_key.setdefault(name, False)
+        elif kind == "permission" and fields[0]:
+            start_times.setdefault(name, time)
+            log.check_promise("permission_leased", time < lease.expiry_time, name, time)
+        elif kind == "permission" and name in start_times:
+            periods.append((name, start_times.pop(name), time))
+            log.counts["stops" if lease.expiry_time == -math.inf else "expiries and restarts"] += 1
+        elif kind in ("reply", "poll", "refusal"):
+            send_time, seen_version, target_version = requests[name, fields[0]]
+            states = log.list_states(send_time, time)
+            if states[0].replacement_count:
+                follows_key[name] = True
+            if kind == "refusal":
+                add_refusal(log, lease, states[-1], name, time, *fields[1:])
+                continue
+            outcomes, part = ((), None) if kind == "poll" else fields[2:4]
+            may_act, is_rolled_back, lease_seconds, _ = fields = fields[-4:]
+            check_reply(log, states, name, seen_version, fields, kind == "poll")
+            names_head = part and (target_version == 0 or target_version != part[0])
+            if any(code == REVOKED for _, code, _ in outcomes):
+                lease.add_stop(math.inf)
+            elif not may_act or (is_rolled_back and not names_head):
+                lease.add_stop(time)
+            elif part or kind == "poll":
+                is_device = name.startswith(DEVICE_PREFIX)
+                seconds = DEVICE_LEASE_SECONDS if is_device else lease_seconds / log.time_scale
+                lease.add_renewal(send_time, seconds)
+    check_key_following(log, follows_key)
+    return periods + [(name, time, math.inf) for name, time in start_times.items()]
+
+
+def add_refusal(log, lease, last_state, name, time, reason, is_stop):
+    """The stop of a replica without a quorum may be outdated."""
+    if reason == REVOKED_REFUSAL:
+        log.check_promise("permission_committed", name in last_state.revoked_names, name, time)
+        lease.add_stop(math.inf)
+    elif is_stop:
+        lease.add_stop(time)
+
+
+def check_key_following(log, follows_key):
+    """`follows_key` says whether each client got any reply to a request after a key's replacement."""
+    for name, has_reply in follows_key.items():
+        if name.startswith(HOSTILE_PREFIX):
+            log.check_promise("old_key_ignored", not has_reply, name)
+        elif name.startswith(DEVICE_PREFIX):
+            log.check_promise("new_key_followed", has_reply, name)
+        else:
+            log.counts["other agents with the new key"] += 1

@@ -1,8 +1,11 @@
-"""The audit's checker accepts the histories of the fault model, and names each seeded violation."""
+"""The audit's checker accepts the histories of the fault model, and names each violation seeded in them."""
 
 import copy
 import json
+import subprocess
+import sys
 from collections import Counter
+from pathlib import Path
 
 import msgspec
 import pytest
@@ -13,15 +16,18 @@ from fleetgrad.coordinator.manifest import decode_manifest, encode_manifest
 from fleetgrad.coordinator.rollout import create_rollout, may_device_act
 from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.protocol.envelope import compute_agent_id
-from fleetgrad.protocol.messages import OutcomeCode
-from tests.faults.audit.checker import Audit, audit_history
-from tests.faults.audit.permissions import audit_permissions, compute_rollout_rank
+from fleetgrad.protocol.messages import OutcomeCode, RefusalReason
+from tests.faults.audit.checker import audit_history
+from tests.faults.audit.log import Log
+from tests.faults.audit.permissions import compute_rollout_rank
 from tests.faults.model.replicas import SERVER_PRIVATE_KEY
 from tests.faults.model.schedule import _Schedule
 
 
-def record_history(seed):
+def record_history(seed, has_lease_faults=False):
     schedule = _Schedule(seed, has_icmp_errors=False)
+    if has_lease_faults:
+        schedule.schedule_lease_faults(10)
     schedule.run_faulty_rounds(10)
     schedule.run_recovery()
     events = json.loads(msgspec.json.encode(schedule._listener.events))
@@ -33,9 +39,10 @@ def recording():
     return record_history(0)
 
 
+@pytest.mark.parametrize("has_lease_faults", [False, True])
 @pytest.mark.parametrize("seed", range(20))
-def test_model_history_has_no_violation(seed):
-    events, log = record_history(seed)
+def test_model_history_has_no_violation(seed, has_lease_faults):
+    events, log = record_history(seed, has_lease_faults)
     report = audit_history(SERVER_PRIVATE_KEY, events, [log, log, log[:1]])
     assert report["examples"] == {}
     assert report["counts"]["acknowledged"] > 0
@@ -74,7 +81,8 @@ def test_seeded_reply_is_found(recording, promise):
         case "outcome_final":
             queries = [[10**6, "00"]] * 2
             outcomes = [[10**6, OutcomeCode.STALE, 0], [10**6, OutcomeCode.FILTERED, 0]]
-    events += [["request", time, name, 0, 0, 0, None, queries], ["reply", time, name, 0, 0, outcomes, part]]
+    events.append(["request", time, name, 0, 0, 0, None, queries])
+    events.append(["reply", time, name, 0, 0, outcomes, part, True, False, 60, None])
     assert promise in audit_history(SERVER_PRIVATE_KEY, events, [log])["violation_counts"]
 
 
@@ -116,7 +124,7 @@ def test_gateway_that_ignores_slots_is_found(monkeypatch):
     ],
 )
 def test_seeded_second_rollback_is_found(second_resume_round, digest, resume_plan, expected):
-    audit, first_plan = Audit(SERVER_PRIVATE_KEY), [0, b"", "", 0]
+    audit, first_plan = Log(SERVER_PRIVATE_KEY), [0, b"", "", 0]
     for kind, *fields in [
         ["pause", "automatic", first_plan],
         ["rollback", 0, [1, b"", b"a"]],
@@ -129,40 +137,20 @@ def test_seeded_second_rollback_is_found(second_resume_round, digest, resume_pla
     assert list(audit.violations) == expected
 
 
-def create_fetch_events(time, may_act):
-    return [["request", time, "device-1", time], ["reply", time + 1, "device-1", time, 0, [], None, may_act]]
-
-
-@pytest.mark.parametrize(
-    ("command", "exit_code", "later_events", "expected"),
-    [
-        ("rollout set 1", 0, create_fetch_events(29, True), []),
-        ("rollout set 1", 0, create_fetch_events(32, True), ["permission_leased"]),
-        ("rollout set 1", 0, create_fetch_events(10, False), ["permission_committed"]),
-        ("rollout set 0", 0, create_fetch_events(10, True), ["permission_committed"]),
-        ("rollout set 0", 1, create_fetch_events(10, True), []),
-        ("agents revoke device-1", 0, create_fetch_events(10, True), ["permission_committed"]),
-        (
-            "rollout set 0",
-            0,
-            [*create_fetch_events(10, False), ["permission", 12, "device-1", True]],
-            ["permission_leased"],
-        ),
-    ],
-)
-def test_seeded_permission_is_found(command, exit_code, later_events, expected):
-    events = [*create_fetch_events(0, True), ["permission", 1, "device-1", True], *later_events]
-    report = audit_permissions(events, [[5, 6, command.split(), exit_code]], b"")
-    assert list(report["violation_counts"]) == expected
-
-
-def test_permission_checker_reads_every_reply_and_poll_of_a_recorded_history():
-    events, _ = record_history(0)
+def test_checker_reads_every_reply_poll_and_traffic_event_of_a_recorded_history(recording):
+    events, log = recording
     kind_counts = Counter(kind for kind, *_ in events)
-    report = audit_permissions(events, [], b"")
-    assert kind_counts["poll"] and not report["violation_counts"]
-    assert report["checked_counts"]["permission_committed"] == kind_counts["reply"] + kind_counts["poll"]
-    assert report["checked_counts"]["permission_leased"]
+    revocation_count = sum(event[0] == "refusal" and event[4] == RefusalReason.REVOKED for event in events)
+    counts = audit_history(SERVER_PRIVATE_KEY, events, [log])["checked_counts"]
+    assert kind_counts["poll"] and kind_counts["traffic"]
+    assert counts["permission_committed"] == kind_counts["reply"] + kind_counts["poll"] + revocation_count
+    assert counts["traffic_bounded"] == kind_counts["traffic"]
+    assert all(counts[promise] for promise in ("permission_leased", "lease_duration", "stop_timely"))
+
+
+def test_checker_imports_nothing_from_the_product():
+    program = "import sys, tests.faults.audit.checker; sys.exit('fleetgrad' in sys.modules)"
+    subprocess.run([sys.executable, "-c", program], cwd=Path(__file__).parents[3], check=True)
 
 
 def test_rollout_rank_selects_the_devices_that_act():
