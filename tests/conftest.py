@@ -48,6 +48,16 @@ def isolate_runtime_directory(tmp_path_factory):
         yield
 
 
+@pytest.fixture(scope="session", autouse=True)
+def disable_starvation_detector():
+    """The intervals of code that runs in this process must not depend on the machine's load."""
+    from fleetgrad.server import pacing
+
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(pacing, "detector", pacing.StarvationDetector(lambda: pacing.SchedulerTotals(0.0, 0)))
+        yield
+
+
 def cache_by_arrays(function, list_arrays):
     """Call `function` once for each distinct result of `list_arrays`, which takes the same arguments."""
     results = {}

@@ -1,11 +1,11 @@
 """Following the replica's archive from a process that does not write it."""
 
-import asyncio
 import time
 from collections.abc import Callable
 from pathlib import Path
 
 from fleetgrad.coordinator.state import State
+from fleetgrad.server.pacing import wait_for_next_poll
 from fleetgrad.server.round_clock import RoundClock
 from fleetgrad.storage.archive import open_replica_archive
 
@@ -50,13 +50,13 @@ class ArchiveFollower:
     async def poll_archive(self, interval_seconds: float = POLL_SECONDS) -> None:
         while True:
             self.refresh_state()
-            await asyncio.sleep(interval_seconds)
+            await wait_for_next_poll(interval_seconds)
 
     async def wait_for_index(self, index: int, timeout_seconds: float) -> bool:
         """Return whether the archive holds the entry at `index` within `timeout_seconds`."""
         deadline = time.monotonic() + timeout_seconds
         self.refresh_state()
         while self.archive.head_index < index and time.monotonic() < deadline:
-            await asyncio.sleep(POLL_SECONDS / 2)
+            await wait_for_next_poll(POLL_SECONDS / 2)
             self.refresh_state()
         return self.archive.head_index >= index

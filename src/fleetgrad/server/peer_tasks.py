@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Callable, Collection, Coroutine, Hashable
 from typing import Any, NoReturn, TypeVar
 
+from fleetgrad.server.pacing import wait_for_next_poll
+
 Peer = TypeVar("Peer", bound=Hashable)
 
 _POLL_SECONDS = 0.25
@@ -20,4 +22,4 @@ async def run_peer_tasks(
             for peer in tasks.keys() - peers:
                 tasks.pop(peer).cancel()
             tasks |= {peer: task_group.create_task(run_task(peer)) for peer in peers if peer not in tasks}
-            await asyncio.sleep(_POLL_SECONDS)
+            await wait_for_next_poll(_POLL_SECONDS)

@@ -5,23 +5,18 @@ import logging
 import os
 import time
 from collections.abc import Iterator
-from pathlib import Path
+
+from fleetgrad.server.pacing import read_scheduler_totals
 
 IS_ENABLED = os.environ.get("FLEETGRAD_TIMELINE") == "1"
 """Off by default, since a round's 15 KB of lines would displace other messages from the rotated log. Set the
 variable for a replica to find which process delays its rounds (journal/decisions/round-timeline.md)."""
 
-_SCHEDULER_STATISTICS_PATH = Path("/proc/thread-self/schedstat")
-
 logger = logging.getLogger(__name__)
 
 
 def _read_run_queue_seconds() -> float:
-    """Return for how long this thread has waited for a core, or 0 if the kernel does not count that."""
-    try:
-        return int(_SCHEDULER_STATISTICS_PATH.read_bytes().split()[1]) / 1e9
-    except OSError:
-        return 0.0
+    return read_scheduler_totals("thread-self").run_queue_seconds
 
 
 @contextlib.contextmanager

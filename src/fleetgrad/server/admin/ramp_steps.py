@@ -11,6 +11,7 @@ from fleetgrad.errors import FleetgradError
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.service import AdminService
 from fleetgrad.server.follower import ArchiveFollower
+from fleetgrad.server.pacing import wait_for_next_poll
 from fleetgrad.storage.commit_log import EtcdError, TrimmedError
 
 _INTERVAL_SECONDS = 0.05
@@ -30,4 +31,4 @@ async def commit_ramp_steps(follower: ArchiveFollower, service: AdminService) ->
             except (FleetgradError, EtcdError, TrimmedError) as error:
                 logger.warning("cannot commit step_index=%d of a ramp yet: %s", ramp.step_index + 1, error)
                 await asyncio.sleep(_RETRY_SECONDS)
-        await asyncio.sleep(_INTERVAL_SECONDS)
+        await wait_for_next_poll(_INTERVAL_SECONDS)

@@ -17,6 +17,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.server.archiver.client import KEY_READINESS_PATH, SERVER_KEY_PATH, KeyReadiness
 from fleetgrad.server.archiver.service import Archiver
 from fleetgrad.server.connections import create_document_response
+from fleetgrad.server.pacing import wait_for_next_poll
 from fleetgrad.server.server_keys import find_key, get_key_table_path, save_key
 from fleetgrad.server.supervisor.processes import build_module_command, create_parent_death_hook
 from fleetgrad.server.tls import load_server_private_key
@@ -127,4 +128,4 @@ class KeyCopier:
                     await self._prepare_key(keys)
             for _ in range(round(_RETRY_SECONDS / _POLL_SECONDS)):
                 if self._keys == keys:
-                    await asyncio.sleep(_POLL_SECONDS)
+                    await wait_for_next_poll(_POLL_SECONDS)

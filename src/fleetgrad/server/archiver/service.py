@@ -29,6 +29,7 @@ from fleetgrad.server.archiver.client import (
 from fleetgrad.server.archiver.peer_copy import ArchiveFileServer
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.server.connections import create_document_response, create_local_etcd_client
+from fleetgrad.server.pacing import extend_if_starved
 from fleetgrad.server.replica_history import create_replica_history
 from fleetgrad.server.timeline import log_phase
 from fleetgrad.storage.archive import Archive, ChainError
@@ -179,7 +180,8 @@ class Archiver:
                 )
                 await asyncio.sleep(_MIN_RETRY_SECONDS)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(_POLL_SECONDS):  # Python 3.11's `wait_for` can lose a cancellation
+                # Python 3.11's `wait_for` can lose a cancellation.
+                async with asyncio.timeout(extend_if_starved(_POLL_SECONDS)):
                     await self._head_changed.wait()
         raise self._damage
 

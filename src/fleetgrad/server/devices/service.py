@@ -26,6 +26,7 @@ from fleetgrad.server.devices.coverage import format_worker_name, get_replica_na
 from fleetgrad.server.devices.leases import TableView
 from fleetgrad.server.devices.saved_reports import list_saved_paths, read_saved_records
 from fleetgrad.server.devices.table import DeviceTable, Page, PageCursor
+from fleetgrad.server.pacing import wait_for_next_poll
 from fleetgrad.server.peer_tasks import run_peer_tasks
 from fleetgrad.server.supervisor.reports import ReplicaReport
 from fleetgrad.storage.archive import Archive, DamagedArchiveError, open_replica_archive
@@ -143,7 +144,7 @@ class DeviceService:
             incomplete_names = set(table.list_incomplete_workers(max(min_index, self._change_index)))
             if not incomplete_names & worker_names or time.monotonic() > deadline:
                 break
-            await asyncio.sleep(_WORKER_POLL_SECONDS)
+            await wait_for_next_poll(_WORKER_POLL_SECONDS)
         if name in map(
             get_replica_name, incomplete_names - worker_names
         ):  # the configuration had more workers
@@ -198,7 +199,7 @@ class DeviceService:
         self, operation: Callable[[DeviceTable], object], interval_seconds: float
     ) -> None:
         while True:
-            await asyncio.sleep(interval_seconds)
+            await wait_for_next_poll(interval_seconds)
             with contextlib.suppress(UnavailableError):
                 await self._use_table(operation)
 

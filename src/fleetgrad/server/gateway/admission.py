@@ -26,6 +26,7 @@ from fleetgrad.coordinator.batches import (
 )
 from fleetgrad.coordinator.gateway import MAX_UNCONFIRMED_REQUESTS, Gateway
 from fleetgrad.server.gateway.time_slice import SLICE_SECONDS, TimeSlice, iterate_in_slices
+from fleetgrad.server.pacing import MAX_REQUEST_DELAY_SECONDS, wait_for_next_poll
 from fleetgrad.storage.agent_store import AgentStore
 
 MAX_FIRST_CONTACTS = 20_000
@@ -124,7 +125,7 @@ class AdmissionQueue:
                 self._admit(batch)
             if not len(self):
                 self._has_arrivals.clear()
-            await asyncio.sleep(0 if len(self) else _COLLECTION_SECONDS)
+            await wait_for_next_poll(0 if len(self) else _COLLECTION_SECONDS, MAX_REQUEST_DELAY_SECONDS)
 
     def admit_next_batch(self) -> None:
         """Admit the next requests that need no lookup, and queue the first contacts among them."""

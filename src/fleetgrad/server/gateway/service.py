@@ -30,6 +30,7 @@ from fleetgrad.server.gateway.peer_api import (
     GatewayStatus,
 )
 from fleetgrad.server.gateway.time_slice import RowTimer, count_slice_rows
+from fleetgrad.server.pacing import MAX_REQUEST_DELAY_SECONDS, extend_if_starved, wait_for_next_poll
 from fleetgrad.server.timeline import log_phase
 from fleetgrad.storage.commit_log import CommitLog, EtcdError
 
@@ -124,7 +125,7 @@ class GatewayService:
         idle_seconds = max(_IDLE_POLL_SECONDS / max(self._time_scale, 1), POLL_SECONDS)
         while True:
             self._follower.refresh_state()
-            await asyncio.sleep(POLL_SECONDS if self._gateway.has_waiting_exchanges else idle_seconds)
+            await wait_for_next_poll(POLL_SECONDS if self._gateway.has_waiting_exchanges else idle_seconds)
 
     async def _answer_due_exchanges(self) -> None:
         """A large round's acknowledgements take long enough to make the learner's next pull time out."""
@@ -168,10 +169,11 @@ class GatewayService:
             self.admission.admit_next_batch()
             self._has_requests.clear()
             await self._serve_batch()
-            await asyncio.sleep(start_time + interval_seconds - time.monotonic())
+            next_start_time = start_time + extend_if_starved(interval_seconds, MAX_REQUEST_DELAY_SECONDS)
+            await asyncio.sleep(next_start_time - time.monotonic())
             if self._refusal_reason is None:
                 with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(IDLE_CONFIRMATION_INTERVAL_SECONDS):
+                    async with asyncio.timeout(extend_if_starved(IDLE_CONFIRMATION_INTERVAL_SECONDS)):
                         await self._has_requests.wait()
 
     async def _serve_batch(self) -> None:

@@ -6,6 +6,7 @@ from collections.abc import Awaitable, Callable
 
 from fleetgrad.coordinator.batches import Rows
 from fleetgrad.native.datagrams import PackedReplies, ReceiveBuffer
+from fleetgrad.server.pacing import wait_for_next_poll
 from fleetgrad.server.sockets import bind_socket
 
 BUFFER_BYTES = 16 << 20
@@ -50,6 +51,6 @@ class UdpListener:
             datagrams, routes, hosts = buffer.receive_datagrams(self._socket.fileno())
             if datagrams:
                 await receive(datagrams, routes, hosts)
-                await asyncio.sleep(_COLLECTION_SECONDS if len(datagrams) < MAX_BATCH_SIZE else 0)
+                await wait_for_next_poll(_COLLECTION_SECONDS if len(datagrams) < MAX_BATCH_SIZE else 0)
             else:
                 await self._wait_until_readable()

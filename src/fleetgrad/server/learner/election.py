@@ -22,6 +22,7 @@ from typing import Self
 from fleetgrad.config.replica import Membership, ReplicaConfig
 from fleetgrad.server.archiver.client import ArchiverClient
 from fleetgrad.server.connections import create_local_etcd_client, create_session
+from fleetgrad.server.pacing import extend_if_starved, wait_for_next_poll
 from fleetgrad.storage.commit_log import KEY_PREFIX, CommitLog
 from fleetgrad.storage.etcd_client import EtcdClient, EtcdError, build_comparison, build_get, build_put
 
@@ -108,7 +109,7 @@ class LearnerElection:
     def is_leader(self) -> bool:
         if not self._thread.is_alive():
             raise RuntimeError("the election thread is not running")
-        is_recent = time.monotonic() - self._renewal_time < 2 * TAKEOVER_SECONDS
+        is_recent = time.monotonic() - self._renewal_time < extend_if_starved(2 * TAKEOVER_SECONDS)
         return is_recent and self.leader_name == self._config.name
 
     @property
@@ -130,12 +131,15 @@ class LearnerElection:
                 self._monitor_archive(CommitLog(etcd), ArchiverClient(session, archiver_url))
             )
             while not self._stop_requested.is_set():
-                next_step_time = time.monotonic() + HEARTBEAT_SECONDS
+                start_time = time.monotonic()
                 with contextlib.suppress(EtcdError):
                     await self._run_election_step(etcd)
+                # The leader keeps its interval, since other replicas may not be starved.
+                is_elected = self.leader_name == self._config.name
+                interval_seconds = HEARTBEAT_SECONDS if is_elected else extend_if_starved(HEARTBEAT_SECONDS)
                 now = time.monotonic()
                 deadlines = [t for t in (self._suspicion_time, self._takeover_time) if t > now]
-                await asyncio.sleep(min([next_step_time, *deadlines]) - now)
+                await asyncio.sleep(min([start_time + interval_seconds, *deadlines]) - now)
             monitor.cancel()
 
     async def _monitor_archive(self, log: CommitLog, archiver: ArchiverClient) -> None:
@@ -149,10 +153,11 @@ class LearnerElection:
                 if status and status.head_index >= index and self._has_entry(index):
                     self._archive_current_time = time.monotonic()
                 previous_head_index = head_index
-            await asyncio.sleep(_ARCHIVE_POLL_SECONDS)
+            await wait_for_next_poll(_ARCHIVE_POLL_SECONDS)
 
     async def _run_election_step(self, etcd: EtcdClient) -> None:
-        is_eligible = time.monotonic() - self._archive_current_time < MAX_ARCHIVE_DELAY_SECONDS
+        archive_delay_seconds = time.monotonic() - self._archive_current_time
+        is_eligible = archive_delay_seconds < extend_if_starved(MAX_ARCHIVE_DELAY_SECONDS)
         if not (is_eligible and self.leader_name == self._config.name):
             response = await etcd.read_local(build_get(_LEADER_KEY))
             self._record_heartbeat(response.get_value(0), response.header.raft_term)
@@ -195,6 +200,7 @@ class LearnerElection:
         is_late = _decode_name(heartbeat) == self.leader_name and int(heartbeat.split()[1]) < raft_term
         delay_seconds = _LATE_HEARTBEAT_SECONDS if is_late else TAKEOVER_SECONDS
         self._heartbeat = heartbeat
-        self._takeover_time = max(self._takeover_time, time.monotonic() + delay_seconds)
+        self._takeover_time = max(self._takeover_time, time.monotonic() + extend_if_starved(delay_seconds))
         if not is_late:
-            self._is_leader_suspected, self._suspicion_time = False, time.monotonic() + SUSPICION_SECONDS
+            self._is_leader_suspected = False
+            self._suspicion_time = time.monotonic() + extend_if_starved(SUSPICION_SECONDS)

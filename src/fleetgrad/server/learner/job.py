@@ -24,6 +24,7 @@ from fleetgrad.server.files import write_file_durably
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.learner.reseeding import ReseedingLearner
 from fleetgrad.server.learner.simulator_pool import SimulatorPool
+from fleetgrad.server.pacing import detect_starvation, wait_for_next_poll
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.server.supervisor.reports import get_job_problem_path
 from fleetgrad.storage.archive import open_replica_archive
@@ -63,7 +64,7 @@ class JobLearner:
         learner, round_seconds = self._load_learner(), get_round_wall_seconds(self._follower.state)
         max_seconds = max(_SLOW_PREPARATION_SHARE * round_seconds, _MIN_SLOW_PREPARATION_SECONDS)
         is_leader = self._stepped_round_index >= context.round_index - 1
-        self._pool.is_enabled = is_leader and self._max_cpu_seconds > max_seconds
+        self._pool.is_enabled = is_leader and self._max_cpu_seconds > max_seconds and not detect_starvation()
         start_seconds = time.thread_time()
         learner.prepare_step(context)
         self._max_cpu_seconds = max(self._max_cpu_seconds, time.thread_time() - start_seconds)
@@ -117,6 +118,6 @@ class JobLearner:
     async def follow_updates(self) -> None:
         """Load each new job at once, so that a standby that cannot run it also leaves the election."""
         while True:
-            await asyncio.sleep(_POLL_SECONDS)
+            await wait_for_next_poll(_POLL_SECONDS)
             if self._follower.state.job_index > self._job_index:
                 await self.load_or_exit(delay_seconds=0)

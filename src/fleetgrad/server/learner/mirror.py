@@ -5,7 +5,6 @@ its last poll, until a round decides it or the active block changes. A poll tran
 (journal/decisions/pending-mirror.md, journal/decisions/incremental-mirror.md).
 """
 
-import asyncio
 import time
 from collections.abc import Iterable
 from itertools import compress
@@ -19,6 +18,7 @@ from fleetgrad.coordinator.state import State
 from fleetgrad.server.connections import fetch_document
 from fleetgrad.server.gateway.peer_api import STATUS_PATH, CandidateQuery, GatewayStatus
 from fleetgrad.server.learner.candidates import FETCH_ERRORS, MAX_WAIT_SECONDS, fetch_candidates
+from fleetgrad.server.pacing import wait_for_next_poll
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.storage.archive import Archive
 
@@ -95,6 +95,6 @@ class PendingMirror:
             interval_seconds = max(get_round_wall_seconds(state) / _POLLS_PER_ROUND, _MIN_INTERVAL_SECONDS)
             # One slow response is no sign of load: it may have spanned a pause of either process.
             busy_seconds, previous_seconds = min(response_seconds, previous_seconds), response_seconds
-            await asyncio.sleep(
+            await wait_for_next_poll(
                 max(min(interval_seconds, _MAX_INTERVAL_SECONDS), busy_seconds / _MAX_DUTY_CYCLE)
             )

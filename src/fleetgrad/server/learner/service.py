@@ -28,6 +28,12 @@ from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
 from fleetgrad.server.learner.candidates import CandidateCollector
 from fleetgrad.server.learner.mirror import PendingMirror, estimate_round_size
 from fleetgrad.server.learner.worker import StepError, StepWorker
+from fleetgrad.server.pacing import (
+    detect_starvation,
+    extend_if_starved,
+    extend_timeout_if_starved,
+    wait_for_next_poll,
+)
 from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.server.timeline import log_phase
 from fleetgrad.storage.commit_log import CommitLog, EtcdError, TrimmedError
@@ -130,7 +136,7 @@ class LearnerService:
             timeout_seconds = get_round_wall_seconds(follower.state) + get_step_timeout_seconds(
                 follower.state
             )
-            if worker.preparation_seconds > timeout_seconds:
+            if worker.preparation_seconds > extend_if_starved(timeout_seconds, timeout_seconds):
                 raise StepTimeoutError(f"the preparation exceeded timeout_seconds={timeout_seconds}")
             remaining_seconds = follower.clock.get_earliest_close_time(follower.state) - time.monotonic()
             if follower.state.fence_reason:
@@ -141,20 +147,20 @@ class LearnerService:
                 if self._is_early_pull_due(election, remaining_seconds):
                     await self._prepare_rows(election)
                 else:
-                    await asyncio.sleep(min(remaining_seconds, 2 * POLL_SECONDS))
+                    await asyncio.sleep(min(remaining_seconds, extend_if_starved(2 * POLL_SECONDS)))
             elif _may_commit(election):
                 await self._close_round(election, worker)
             else:
-                await asyncio.sleep(2 * POLL_SECONDS)
+                await wait_for_next_poll(2 * POLL_SECONDS)
 
     def _is_preparation_due(self, election: Election, remaining_seconds: float) -> bool:
         round_seconds = get_round_wall_seconds(self._follower.state)
         delay_seconds = min(PREPARATION_DELAY_SHARE * round_seconds, MAX_PREPARATION_DELAY_SECONDS)
-        return remaining_seconds < round_seconds - delay_seconds and (
-            election.is_leader
-            or self._worker.last_preparation_seconds < MAX_STANDBY_ROUND_SHARE * round_seconds
+        is_affordable = not detect_starvation() and (
+            self._worker.last_preparation_seconds < MAX_STANDBY_ROUND_SHARE * round_seconds
             or self._worker.preparation_duty_cycle < STANDBY_DUTY_CYCLE
         )
+        return remaining_seconds < round_seconds - delay_seconds and (election.is_leader or is_affordable)
 
     def _is_early_pull_due(self, election: Election, remaining_seconds: float) -> bool:
         state = self._follower.state
@@ -175,8 +181,9 @@ class LearnerService:
         await self._wait_for_worker(self._worker.prepare_rows(candidates))
 
     async def _wait_for_worker(self, work: Awaitable[Result]) -> Result:
+        timeout_seconds = get_step_timeout_seconds(self._follower.state)
         try:
-            async with asyncio.timeout(timeout_seconds := get_step_timeout_seconds(self._follower.state)):
+            async with extend_timeout_if_starved(timeout_seconds):
                 return await work
         except TimeoutError as error:
             raise StepTimeoutError(f"the step exceeded timeout_seconds={timeout_seconds}") from error

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.archiver.client import DAMAGED_ARCHIVE_EXIT_CODE, ArchiveStatus, get_replacement_path
+from fleetgrad.server.pacing import MAX_OBSERVATION_DELAY_SECONDS, wait_for_next_poll
 from fleetgrad.server.supervisor.processes import MonitoredProcess, build_module_command
 
 _POLL_SECONDS = 0.1
@@ -65,7 +66,7 @@ class Services:
                 await self._run_step(get_archive_status())
             except OSError as error:
                 logger.error("cannot start a process: %s", error)
-            await asyncio.sleep(_POLL_SECONDS)
+            await wait_for_next_poll(_POLL_SECONDS, MAX_OBSERVATION_DELAY_SECONDS)
 
     async def _run_step(self, status: ArchiveStatus | None) -> None:
         for process in self.processes:

@@ -16,6 +16,7 @@ from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.archiver.client import ArchiverClient
 from fleetgrad.server.connections import create_etcd_client
+from fleetgrad.server.pacing import MAX_OBSERVATION_DELAY_SECONDS, wait_for_next_poll
 from fleetgrad.server.supervisor import controller
 from fleetgrad.server.supervisor.controller import Fault, Health, Observation, Probe, Task
 from fleetgrad.server.supervisor.data_directory import create_foreign_data_error
@@ -127,8 +128,9 @@ class EtcdMember:
             if message != logged_message:
                 logger.info("%s", logged_message := message)
             self._report = replace(self._report, state=state, detail=detail)
-            await asyncio.sleep(
-                _STEADY_POLL_SECONDS if state is ReplicaState.READY else _RECOVERY_POLL_SECONDS
+            await wait_for_next_poll(
+                _STEADY_POLL_SECONDS if state is ReplicaState.READY else _RECOVERY_POLL_SECONDS,
+                MAX_OBSERVATION_DELAY_SECONDS,
             )
 
     async def run_step(self) -> Outcome:

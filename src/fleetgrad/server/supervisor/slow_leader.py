@@ -15,6 +15,7 @@ import aiohttp
 import psutil
 
 from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.pacing import MAX_OBSERVATION_DELAY_SECONDS, wait_for_next_poll
 from fleetgrad.server.supervisor.processes import ChildProcess
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport, fetch_replica_reports
 
@@ -74,7 +75,7 @@ async def demote_slow_leader(
 ) -> NoReturn:
     slow_poll_count = 0
     while True:
-        await asyncio.sleep(_POLL_SECONDS)
+        await wait_for_next_poll(_POLL_SECONDS, MAX_OBSERVATION_DELAY_SECONDS)
         config = file_config.apply_membership(get_report().membership)
         slow_poll_count = slow_poll_count + 1 if is_slow_leader(get_report(), config) else 0
         if slow_poll_count < _MIN_SLOW_POLL_COUNT:
