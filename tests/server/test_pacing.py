@@ -68,13 +68,13 @@ def test_interval_is_extended_only_while_starved_and_by_a_bounded_time(starved_m
 
 
 def test_timeout_of_a_starved_process_expires_after_twice_its_time(starved_machine):
-    async def wait_for_ever():
+    async def wait_forever():
         async with pacing.extend_timeout_if_starved(0.05):
             await asyncio.Event().wait()
 
     start_time = time.monotonic()
     with pytest.raises(TimeoutError):
-        asyncio.run(wait_for_ever())
+        asyncio.run(wait_forever())
     assert time.monotonic() - start_time > 0.099
 
 
