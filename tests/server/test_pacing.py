@@ -30,7 +30,7 @@ class Machine:
 @pytest.fixture
 def starved_machine(monkeypatch):
     machine = Machine()
-    assert machine.run_second(wait_share=0.95, latency_seconds=0.03)
+    assert [machine.run_second(0.95, 0.03) for _ in range(3)] == [False, False, True]
     monkeypatch.setattr(pacing, "detector", machine.detector)
     return machine
 
@@ -45,6 +45,11 @@ def test_process_that_gets_its_cpu_time_is_not_starved(wait_share, latency_secon
     assert not any(machine.run_second(wait_share, latency_seconds) for _ in range(100))
 
 
+def test_short_bursts_of_load_are_no_starvation():
+    machine = Machine()
+    assert not any(machine.run_second(0.9, 0.03 if second % 3 else 0.002) for second in range(100))
+
+
 def test_starvation_outlasts_its_long_waits_for_the_hold_time_while_no_core_is_idle(starved_machine):
     results = [starved_machine.run_second(0.1, 0.005) for _ in range(100)]
     assert results == [second < HOLD_SECONDS for second in range(1, 101)]
@@ -56,7 +61,7 @@ def test_idle_core_ends_the_starvation_at_the_next_sample(starved_machine):
 
 def test_idle_time_before_a_starvation_does_not_end_it(starved_machine):
     assert not any(starved_machine.run_second(0.0, 1.0, idle_share=1.0) for _ in range(10))
-    assert all(starved_machine.run_second(0.95, 0.03) for _ in range(100))
+    assert all([starved_machine.run_second(0.95, 0.03) for _ in range(100)][2:])
 
 
 @pytest.mark.parametrize("seconds", [0.0, 0.005, 0.15, 5.0])

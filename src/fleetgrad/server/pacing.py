@@ -21,6 +21,8 @@ SAMPLE_SECONDS = 1.0
 MIN_WAIT_SHARE = 0.3
 MIN_LATENCY_SECONDS = 0.01
 """The mean wait for a time slice. It is under 4 ms beside one busy process, whatever this process's load."""
+MIN_SAMPLE_COUNT = 3
+"""Consecutive ones. The start of a few processes on a busy machine often fills one."""
 HOLD_SECONDS = 30.0
 """Polling less often shortens the wait, so only an idle core shows sooner that the starvation has ended."""
 _MIN_IDLE_CORE_COUNT = 0.1
@@ -70,6 +72,8 @@ class StarvationDetector:
         )
         self._sample = read_time(), read_totals()
         self._idle_seconds: dict[int, float] = {}
+        self._sample_count = 0
+        """Of the latest samples that all had long waits."""
         self._end_time = -math.inf
         self._is_starved = False
 
@@ -80,7 +84,9 @@ class StarvationDetector:
         self._sample = now, (totals := self._read_totals())
         wait_seconds = totals.run_queue_seconds - previous.run_queue_seconds
         latency_seconds = wait_seconds / max(totals.time_slice_count - previous.time_slice_count, 1)
-        if latency_seconds > MIN_LATENCY_SECONDS and wait_seconds > MIN_WAIT_SHARE * seconds:
+        has_long_waits = latency_seconds > MIN_LATENCY_SECONDS and wait_seconds > MIN_WAIT_SHARE * seconds
+        self._sample_count = self._sample_count + 1 if has_long_waits else 0
+        if self._sample_count >= (1 if self._is_starved else MIN_SAMPLE_COUNT):
             self._end_time = now + HOLD_SECONDS
         if now < self._end_time and self._measure_idle_seconds() > _MIN_IDLE_CORE_COUNT * seconds:
             self._end_time = now
