@@ -45,3 +45,44 @@ were not kept. Letting reads continue is the one to measure again.
 
 The collapse is rarer and not gone: under this much starvation some trials still commit almost nothing. The fault's own
 time to a new version was too variable to show the gain (4 to 23 s in five or six runs of each of the first four variants).
+
+## Polling loops starve the step
+
+**Problem.** `load/cpu_starvation` on five replicas failed once in CI: no version within 60 s. With all 32 hyperthreads of the machine busy, every run failed.
+The figures here are from that machine, with a load average of 120 to 150, so one of its cores does about half of an idle one's work.
+
+**Cause.** Five replicas with 300 agents and 2 s rounds use 3.0 cores there: etcd 0.96, the gateways 0.80, the learners 0.63, and the others 0.62. Release 0.7.0 uses 2.7.
+Nearly all of that is periodic work, whose cost does not depend on the requests. On one core, every loop is therefore always runnable, and the scheduler serves all alike.
+
+- A preparation and its step need 0.8 s of CPU time, and the leader's step thread got 1% to 3% of the core.
+- Heartbeats were always over 0.3 s late, so every standby computed the step too.
+- The step then exceeded its timeout of 30 s. The learner committed a pause and exited, and its successor had to import its modules on the same core.
+- A preparation of over 0.5 s started the simulator's child processes, which are new in 0.8.0. Their imports took another 6% of the core.
+- A gateway waited for the core 96% of the time, so it rarely answered the test's probe within 0.5 s.
+
+**Design.** `server/pacing.py` reads the main thread's run queue time once a second. A starved process multiplies its polling intervals by 20, and adds at most 2 s,
+or 0.2 s where a request waits. It suspects the leader later, as in Lifeguard's local health multiplier for SWIM. As a standby it prepares no step, and as the leader it starts no child
+and gives its step a second timeout. The leader's heartbeat keeps its interval, since the other replicas may not be starved.
+
+| Code | Seconds until all four survivors serve a new version. The test allows 60 for each of its waits |
+|---|---|
+| Release 0.7.0 | 38 |
+| Before | 72, 115, 120, 142, 266. The last two were ended unfinished |
+| Intervals times 10, from a mean wait of 20 ms | 71, and over 70 |
+| Times 20, also at admission, from 12 ms and until 5 ms; no child processes | 18, 23, 74 |
+| From 10 ms, and until a core idles or 30 s pass without a long wait | 17, 20, 20, 23, 26, 28, 29, 39. The longest single wait was 21 s |
+
+The runs were not alternated, and the other load varied. The parts were not measured alone.
+
+**What failed.**
+
+- Ending the state once the waits are short. Polling less often shortens them, so processes left it after 5 s, and the congestion returned.
+- Starting it after one sample. Six clusters that start on eight cores triggered it every minute, and their cores never idle. It now takes three consecutive samples.
+- The ratio of waiting to running time as the signal. It is 3 to 5 on four shared cores, and a thread that runs for 0.1 ms can have 30 beside one busy process. The mean wait per time slice is 1 to 4 ms there, and 15 to 40 ms when starved.
+
+**Not adopted.** `GOMAXPROCS=1` cut etcd's CPU time from 0.54 to 0.37 cores, in one run each. It did not shorten the fault (20, 23 and 28 s against 20, 26 and 29), and would serialize the transfers of a large entry.
+`GOMAXPROCS=2` and `GOGC=400` gained nothing. A higher priority for the step needs a privilege, and a lower one for the others would delay requests on every small machine.
+
+**Cost.** While a replica is starved, its requests wait up to 0.2 s longer, and its takeover from a dead leader up to 4 s longer. A stuck step is noticed after 60 s instead of 30.
+
+**Test.** `tests/server/test_pacing.py`, and the fault itself, unchanged.
