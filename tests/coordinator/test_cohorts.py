@@ -120,6 +120,18 @@ def test_first_round_after_an_outage_commits(fleet, outage_rounds):
     assert fleet.violation_count == 0
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize(("first_round", "outage_rounds"), [(25, 25), (14, 60)])
+def test_every_round_commits_after_an_outage_in_the_first_window(first_round, outage_rounds):
+    fleet = SampledFleet(120_000, 40_000, target_round_size=25)
+    fleet.run_rounds(first_round)
+    fleet.is_silent[:] = True
+    fleet.run_rounds(outage_rounds)
+    fleet.is_silent[:] = False
+    assert fleet.run_rounds(20) == 20
+    assert fleet.violation_count == 0
+
+
 def test_fleet_far_above_min_active_agents_is_sampled_after_its_first_window():
     fleet = create_fleet(min_active_agents=1000, max_window_rounds=8)
     fleet.run_rounds(16)

@@ -5,7 +5,6 @@ from fleetgrad.config.scenario import load_scenario
 from fleetgrad.simulation.runner import simulate_scenario
 from tests.agent.harness import SMALL_SPEC, Controller, World
 from tests.agent.test_outage import list_submission_times, run_until_before_slot
-from tests.coordinator.sampled_fleet import SampledFleet
 
 
 @pytest.mark.slow
@@ -37,14 +36,3 @@ def test_overdue_round_gets_a_lost_submission_after_a_restart_11_seconds_before_
     world.run_for(11)
     send_times = list_submission_times(controller, restart_time - delay_seconds)
     assert any(send_time + delay_seconds <= world.now for send_time in send_times)
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="sampling-1: returning devices count as silent")
-def test_sampled_fleet_commits_after_an_outage_in_the_first_window():
-    fleet = SampledFleet(120_000, 40_000, target_round_size=25)
-    fleet.run_rounds(25)
-    fleet.is_silent[:] = True
-    fleet.run_rounds(25)
-    fleet.is_silent[:] = False
-    assert fleet.run_rounds(20) >= 18

@@ -110,11 +110,12 @@ def advance_forecast(
     at their slot in the next window, and the submissions of the others wait for a slot.
     """
     state, config = committed.state, committed.state.config
-    forecast = _update_population(committed, forecast, active_count)
+    extrapolated_count = _extrapolate_active_count(committed, row_count)
+    forecast = _update_population(committed, forecast, active_count, extrapolated_count)
     expected_count = forecast.population
     if forecast.arrival_seconds >= ARRIVAL_SECONDS:
         expected_count = max(active_count, round(MIN_PARTICIPATION * forecast.population))
-    recent_count = min(_extrapolate_active_count(committed, row_count), forecast.population)
+    recent_count = min(extrapolated_count, forecast.population)
     if recent_count <= 2 * config.max_adversary_fraction * forecast.population:
         recent_count = 0  # too few for a version, so the agents from before the outage stay expected
     forecast = replace(forecast, recent_active_count=recent_count)
@@ -187,7 +188,9 @@ def _count_decided_rows_per_window(committed: CommittedState) -> float:
     return row_count / len(windows)
 
 
-def _update_population(committed: CommittedState, forecast: Forecast, active_count: int) -> Forecast:
+def _update_population(
+    committed: CommittedState, forecast: Forecast, active_count: int, extrapolated_count: int
+) -> Forecast:
     state, config = committed.state, committed.state.config
     window_seconds = state.window.round_count * config.round_seconds
     min_population = math.ceil(MIN_POPULATION_FRACTION * config.min_active_agents)
@@ -203,6 +206,8 @@ def _update_population(committed: CommittedState, forecast: Forecast, active_cou
         decayed_population = forecast.population * 0.5 ** (window_seconds / HALF_LIFE_SECONDS)
     # One low window lowers nothing: the fleet may have vanished during it.
     recent_count = max(active_count, state.active_count)
+    if forecast.sampling:  # no agents are expected, so those that return from an outage would be a surplus
+        recent_count = max(recent_count, extrapolated_count)
     supported_population = recent_count / MIN_PARTICIPATION if is_count_trusted else config.min_active_agents
     lowest_population = int(max(supported_population, decayed_population, min_population))
     reference_rounds = forecast.reference_rounds
