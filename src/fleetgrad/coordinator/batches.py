@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from fleetgrad.arrays import BoolArray, IntArray
 from fleetgrad.native.datagrams import HOST, ROUTE
 from fleetgrad.protocol.envelope import ENVELOPE_VERSION, KEY_SIZE, NONCE_SIZE, REQUEST_OVERHEAD
-from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, Request
+from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE, SUBMISSION_DIGEST_SIZE, Request
 
 Rows = NDArray[Any]
 Payload = TypeVar("Payload")
@@ -36,6 +36,7 @@ BODY = np.dtype(
     [
         *((name, "<u8") for name in ("base_version", "held_version")),
         ("root_fingerprint", "<i8"),  # or -1
+        ("digest", f"V{SUBMISSION_DIGEST_SIZE}"),
         *((name, "<u4") for name in ("release", "settings_digest")),
         *((name, "u1") for name in ("activity", "fault")),
         *((name, "?") for name in ("is_malformed", "is_poll", "asks_for_lease", "asks_for_outcomes")),
@@ -44,7 +45,7 @@ BODY = np.dtype(
         *((name, "?") for name in ("has_settings_digest", "has_report_section", "states_root")),
     ]
 )
-"""What the decisions on arrays read of a body. `base_version` is that of the submission."""
+"""What the decisions on arrays read of a body. `base_version` and `digest` are those of the submission."""
 ROW = np.dtype(
     [
         ("arrival_time", "f8"),

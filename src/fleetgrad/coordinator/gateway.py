@@ -183,8 +183,8 @@ class Gateway:
             self._stop_tokens.apply_entry(entry)
             match entry.body:
                 case Round(manifest=manifest):
-                    for key in decode_manifest_table(manifest)[["agent_index", "sequence"]].tolist():
-                        self.pending.remove(*key)
+                    table = decode_manifest_table(manifest)
+                    self.pending.remove_keys(table["agent_index"], table["sequence"])
                 case Rollback(step=step):
                     self._rollback_version = max(self._rollback_version, step.version)
                 case Enrolment(devices=devices):
@@ -294,6 +294,7 @@ class Gateway:
             rows["is_revoked"],
             public_keys,
             self._encoder.needs_settings(rows["body"]),
+            rows["body"]["digest"],
         )
         return dict(
             zip(indexes[selection].tolist(), map(Sender, *(c.tolist() for c in columns)), strict=True)

@@ -30,12 +30,12 @@ from fleetgrad.coordinator.stops import infer_report
 from fleetgrad.native.datagrams import open_requests, pack_replies
 from fleetgrad.protocol.certificates import CERTIFICATE_TYPE, ROOT_FINGERPRINT_SIZE
 from fleetgrad.protocol.codec import MESSAGE_VERSION, DecodeError, decode_request
-from fleetgrad.protocol.messages import RefusalReason, Request
+from fleetgrad.protocol.messages import SUBMISSION_DIGEST_SIZE, RefusalReason, Request
 
 _MIN_PLAINTEXT_SIZE = 5
 """The message version and the counter, which every message version has."""
 _EMPTY_HEADER = bytes([MESSAGE_VERSION]).ljust(HEADER.itemsize, b"\0")
-_BODY_LAYOUT = struct.Struct("<QQqIIBB14?")
+_BODY_LAYOUT = struct.Struct(f"<QQq{SUBMISSION_DIGEST_SIZE}sIIBB14?")
 _MAX_CACHED_BODY_SIZE = 96
 _MAX_CACHED_BODY_COUNT = 8192
 
@@ -58,6 +58,7 @@ def _decode_body(data: bytes) -> _Body:
         int.from_bytes(root, "little")
         if len(root := request.root_fingerprint) == ROOT_FINGERPRINT_SIZE
         else -1,
+        submission.compute_digest() if submission else b"",
         int.from_bytes(report.release) if report else 0,
         int.from_bytes(request.settings_digest or b"", "little"),
         (report and report.activity) or 0,

@@ -21,6 +21,8 @@ class Sender(NamedTuple):
     public_key: bytes
     needs_settings: bool
     """Its gradients were computed with outdated settings."""
+    digest: bytes
+    """Of the request's submission, if it has one."""
 
 
 class Outcomes:
@@ -58,7 +60,7 @@ class Outcomes:
         return is_below_limit or bool(self._scheduler.expects_submissions(np.array([agent_index]))[0])
 
     def _accept_submission(self, sender: Sender, submission: Submission) -> Outcome:
-        digest = submission.compute_digest()
+        digest = sender.digest
         if outcome := self._find_terminal_outcome(
             sender, submission.sequence, digest, submission.base_version
         ):

@@ -2,6 +2,7 @@
 
 import os
 from collections.abc import Callable, Sequence
+from itertools import takewhile
 from typing import NamedTuple
 
 import msgspec
@@ -50,6 +51,11 @@ def get_agent_indexes(candidates: Sequence[Candidate]) -> IntArray:
     return np.array([candidate.agent_index for candidate in candidates], np.int64)
 
 
+def pack_keys(candidates: Sequence[Candidate]) -> IntArray:
+    """Return integers in the order of (agent_index, sequence)."""
+    return np.array([candidate.agent_index << 32 | candidate.sequence for candidate in candidates], np.int64)
+
+
 class QueuePosition(NamedTuple):
     slot_index: int
     """Which of the agent's next slots decides the submission. Stale ones take no slot from the others."""
@@ -59,6 +65,8 @@ class QueuePosition(NamedTuple):
 class PendingSubmissions:
     def __init__(self) -> None:
         self._queues: dict[int, dict[int, tuple[bytes, Submission, int, bool, bytes]]] = {}
+        self._last_arrivals: dict[int, int] = {}
+        """By agent of `_queues`, in ascending order. A pull of the new arrivals reads only its end."""
         self.arrival_count = 0
         """Numbers the submissions, so that a pull can leave out those of an earlier pull."""
         self._instance_id = os.urandom(8).hex()
@@ -80,12 +88,13 @@ class PendingSubmissions:
         """
         queue = self._queues.get(agent_index)
         record = (digest, submission, self.arrival_count, is_quarantined, public_key)
+        if queue is None and len(self._queues) < MAX_PENDING_AGENTS:
+            queue = self._queues[agent_index] = {}
+        if queue is not None and len(queue) < MAX_PENDING_PER_AGENT and submission.sequence not in queue:
+            queue[submission.sequence] = record
+            self._last_arrivals.pop(agent_index, None)
+            self._last_arrivals[agent_index] = self.arrival_count
         self.arrival_count += 1
-        if queue is None:
-            if len(self._queues) < MAX_PENDING_AGENTS:
-                self._queues[agent_index] = {submission.sequence: record}
-        elif len(queue) < MAX_PENDING_PER_AGENT:
-            queue.setdefault(submission.sequence, record)
 
     def find_position(
         self, agent_index: int, sequence: int, digest: bytes, min_base_version: int
@@ -106,10 +115,17 @@ class PendingSubmissions:
         if queue is not None:
             queue.pop(sequence, None)
             if not queue:
-                del self._queues[agent_index]
+                self.remove_agent(agent_index)
+
+    def remove_keys(self, agent_indexes: IntArray, sequences: IntArray) -> None:
+        """Most keys of a round are held by other gateways."""
+        is_held = np.fromiter(map(self._queues.__contains__, agent_indexes.tolist()), bool, len(sequences))
+        for key in zip(agent_indexes[is_held].tolist(), sequences[is_held].tolist(), strict=True):
+            self.remove(*key)
 
     def remove_agent(self, agent_index: int) -> None:
         self._queues.pop(agent_index, None)
+        self._last_arrivals.pop(agent_index, None)
 
     def remove_other_keys(self, agent_index: int, public_key: bytes) -> None:
         """Remove the agent's submissions that another key than `public_key` authenticated."""
@@ -126,9 +142,7 @@ class PendingSubmissions:
         """
         prefix = f"{self._instance_id}:{block_index}:"
         first_arrival = int(cursor.removeprefix(prefix)) if cursor.startswith(prefix) else 0
-        has_arrivals = first_arrival < self.arrival_count
-        candidates = self.list_candidates(block_index, has_slots, first_arrival) if has_arrivals else []
-        return candidates, f"{prefix}{self.arrival_count}"
+        return self.list_candidates(block_index, has_slots, first_arrival), f"{prefix}{self.arrival_count}"
 
     def list_candidates(
         self,
@@ -137,13 +151,9 @@ class PendingSubmissions:
         first_arrival: int = 0,
     ) -> list[Candidate]:
         """Return submissions from `first_arrival` on, of all agents or those that `has_slots` selects."""
-        agent_indexes = np.array(
-            [i for i, queue in self._queues.items() if any(r[2] >= first_arrival for r in queue.values())]
-            if first_arrival
-            else list(self._queues),
-            np.int64,
-        )
-        if has_slots is not None:
+        arrivals = takewhile(lambda item: item[1] >= first_arrival, reversed(self._last_arrivals.items()))
+        agent_indexes = np.array([agent_index for agent_index, _ in arrivals], np.int64)[::-1]
+        if has_slots is not None and len(agent_indexes):
             agent_indexes = agent_indexes[has_slots(agent_indexes)]
         return [
             Candidate(

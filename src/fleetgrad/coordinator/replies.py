@@ -1,7 +1,7 @@
 """The plaintexts that serve a batch, given the permissions in its rows.
 
-The replies of a fleet differ in few fields, apart from their cookies and parts. So each column of arguments
-is decided on arrays, and each distinct combination is encoded once.
+The replies of a fleet differ in few fields, apart from their cookies, slots, outcomes and parts. So each
+column of arguments is decided on arrays, and each distinct combination is encoded once, as a **frame**.
 """
 
 from collections.abc import Iterable
@@ -18,11 +18,21 @@ from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.responder import Responder
 from fleetgrad.coordinator.scheduler import Scheduler, Timing
 from fleetgrad.native.datagrams import Run
-from fleetgrad.protocol.codec import encode_part_header, encode_reply
-from fleetgrad.protocol.messages import CANARY, EMPTY_COOKIE, Outcome, PollReply, Reply, Schedule, UpdatePart
+from fleetgrad.protocol.codec import encode_agent_fields, encode_part_header, encode_reply, encode_reply_frame
+from fleetgrad.protocol.messages import (
+    CANARY,
+    EMPTY_COOKIE,
+    Outcome,
+    OutcomeCode,
+    PollReply,
+    Reply,
+    Schedule,
+    UpdatePart,
+)
 
 _CACHED_REPLY_COUNT = 256
 _EMPTY_PART = UpdatePart(0, 0, b"", 0, 0, b"")
+_EMPTY_OUTCOME = Outcome(0, OutcomeCode.UNKNOWN)
 _PART_HEADER_SIZE = len(encode_part_header(0, 0, b"", 0, 0))
 MIN_PART_REPLY_SIZE = len(
     encode_reply(Reply(EMPTY_COOKIE, Schedule(0, 0, 0, 0, 0, 0, (0,)), part=_EMPTY_PART))
@@ -31,21 +41,40 @@ _PERMISSION_COLUMNS = "is_address_validated", "is_rolled_back", "may_act", "is_c
 
 Lookup = tuple[tuple[Outcome, ...], int, Run | None]
 """(outcomes, highest_sequence, parts): what a reply needs from the archive."""
+_Frame = tuple[bytes, int, bytes]
+"""(head, slot_count, tail). The slots that fit and the outcomes lie between the head and the tail."""
 
 
-def _encode_fitting_reply(reply: Reply, max_size: int, has_sections: bool) -> bytes:
+def _encode_fitting_frame(reply: Reply, max_size: int, has_sections: bool) -> _Frame | None:
     """For a client that reads sections, omit the address summary and then the last slots if need be."""
-    plaintext = encode_reply(reply)
-    excess_size, slot_rounds = len(plaintext) - max_size, reply.schedule.slot_rounds
+    excess_size, slot_rounds = len(encode_reply(reply)) - max_size, reply.schedule.slot_rounds
     if excess_size > 0 and reply.address_summary:
-        return _encode_fitting_reply(replace(reply, address_summary=b""), max_size, has_sections)
+        return _encode_fitting_frame(replace(reply, address_summary=b""), max_size, has_sections)
     if reply.is_address_validated and reply.stop_token and excess_size >= len(slot_rounds):
         # The next poll gets the token.
-        return _encode_fitting_reply(replace(reply, stop_token=b""), max_size, has_sections)
-    if not (has_sections and 0 < excess_size < len(slot_rounds)):
-        return plaintext
-    schedule = replace(reply.schedule, slot_rounds=slot_rounds[:-excess_size])
-    return encode_reply(replace(reply, schedule=schedule))
+        return _encode_fitting_frame(replace(reply, stop_token=b""), max_size, has_sections)
+    if excess_size > 0:
+        if not (has_sections and excess_size < len(slot_rounds)):
+            return None
+        reply = replace(reply, schedule=replace(reply.schedule, slot_rounds=slot_rounds[:-excess_size]))
+    head, tail = encode_reply_frame(reply)
+    return head, len(reply.schedule.slot_rounds), tail
+
+
+def _create_run(
+    frame: _Frame | None,
+    round_index: int,
+    slot_rounds: tuple[int, ...],
+    outcomes: tuple[Outcome, ...],
+    parts: Run | None,
+) -> Run | None:
+    if frame is None:
+        return None
+    head, slot_count, tail = frame
+    prefix = head + encode_agent_fields(round_index, slot_rounds[:slot_count], outcomes) + tail
+    if parts is None:
+        return Run(prefix)
+    return Run(prefix + parts.prefix, parts.data, parts.start, parts.end, parts.part_size)
 
 
 class ReplyEncoder:
@@ -57,7 +86,7 @@ class ReplyEncoder:
         self._scheduler = scheduler
         # The first argument of each only keeps its cache current.
         self._get_poll_reply = lru_cache(_CACHED_REPLY_COUNT)(self._encode_poll_reply)
-        self._get_reply = lru_cache(_CACHED_REPLY_COUNT)(self._encode_reply)
+        self._get_frame = lru_cache(_CACHED_REPLY_COUNT)(self._encode_frame)
 
     def _get_stable_version(self, is_canary: bool) -> int | None:
         if (policy := self._committed.state.stable_policy) is None:
@@ -128,23 +157,16 @@ class ReplyEncoder:
             ~takes_settings & self.needs_settings(bodies),
             np.array(part_sizes, bool),
         )
-        prefixes = map(self._get_reply, *arguments, timings, outcomes, highest_sequences)
-        runs = (
-            prefix
-            and (
-                Run(prefix + part.prefix, part.data, part.start, part.end, part.part_size)
-                if part
-                else Run(prefix)
-            )
-            for prefix, part in zip(prefixes, parts, strict=True)
-        )
-        return create_object_array(runs, len(rows))
+        round_indexes, milliseconds, slots = zip(*timings, strict=True)
+        counts = map(len, slots), map(len, outcomes)
+        frames = map(self._get_frame, *arguments, round_indexes, milliseconds, *counts, highest_sequences)
+        return create_object_array(map(_create_run, frames, round_indexes, slots, outcomes, parts), len(rows))
 
     @property
     def _accepts_status(self) -> bool:
         return self._committed.state.job_index > 0  # the log holds the job only after every upgrade
 
-    def _encode_reply(
+    def _encode_frame(
         self,
         head_index: int,
         is_address_validated: bool,
@@ -158,18 +180,21 @@ class ReplyEncoder:
         has_settings: bool,
         needs_settings: bool,
         has_part: bool,
-        timing: Timing,
-        outcomes: tuple[Outcome, ...],
+        round_index: int,
+        remaining_milliseconds: int,
+        slot_count: int,
+        outcome_count: int,
         highest_sequence: int,
-    ) -> bytes | None:
-        """Return the reply up to its part, which `max_size` excludes too."""
+    ) -> _Frame | None:
+        """`max_size` excludes the part."""
+        timing = round_index, remaining_milliseconds, (round_index,) * slot_count
         state, schedule = self._committed.state, self._scheduler.create_schedule(timing)
         reply = Reply(
             EMPTY_COOKIE,
             schedule,
             is_address_validated,
             highest_sequence,
-            outcomes,
+            (_EMPTY_OUTCOME,) * outcome_count,
             _EMPTY_PART if has_part else None,
             is_rolled_back,
             self._accepts_status,
@@ -184,6 +209,4 @@ class ReplyEncoder:
             reply.stable_version = self._get_stable_version(is_canary)
             if may_act:
                 reply.lease_seconds = state.config.lease_seconds
-        header_size = _PART_HEADER_SIZE * has_part
-        plaintext = _encode_fitting_reply(reply, max_size + header_size, has_sections)
-        return plaintext[:size] if (size := len(plaintext) - header_size) <= max_size else None
+        return _encode_fitting_frame(reply, max_size + _PART_HEADER_SIZE * has_part, has_sections)

@@ -293,8 +293,14 @@ def _encode_timing(schedule: Schedule) -> bytes:
     )
 
 
-def _encode_slots(schedule: Schedule) -> bytes:
-    return bytes(map(sub, schedule.slot_rounds, (schedule.round_index, *schedule.slot_rounds)))
+def encode_agent_fields(
+    round_index: int, slot_rounds: tuple[int, ...], outcomes: tuple[Outcome, ...]
+) -> bytes:
+    """Return what lies between the two halves of a reply's frame."""
+    data = bytes(map(sub, slot_rounds, (round_index, *slot_rounds)))
+    for outcome in outcomes:
+        data += _OUTCOME.pack(outcome.sequence, outcome.code, outcome.value)
+    return data
 
 
 def _encode_poll_body(
@@ -339,14 +345,20 @@ def encode_reply(reply: AnyReply) -> bytes:
     if isinstance(reply, Refusal):
         data = _REFUSAL.pack(reply.reason, reply.cookie, reply.value)
         return data + _encode_sections(_list_sections(reply.stop_token)) if reply.stop_token else data
-    schedule, part = reply.schedule, reply.part
+    (head, tail), schedule = encode_reply_frame(reply), reply.schedule
+    data = head + encode_agent_fields(schedule.round_index, schedule.slot_rounds, reply.outcomes) + tail
+    return data if reply.part is None else data + _encode_part(reply.part)
+
+
+def encode_reply_frame(reply: Reply) -> tuple[bytes, bytes]:
+    """Return what precedes the slots, and what lies between the outcomes and the part."""
     sections = _list_sections(
         reply.stop_token, reply.lease_seconds, reply.address_summary, reply.stable_version
     )
     data = _REPLY_HEADER.pack(
         _STATUS_SERVED,
         reply.cookie,
-        _HAS_PART * (part is not None)
+        _HAS_PART * (reply.part is not None)
         | _ADDRESS_VALIDATED * reply.is_address_validated
         | _ROLLED_BACK * reply.is_rolled_back
         | _ACCEPTS_STATUS * reply.accepts_status
@@ -356,15 +368,10 @@ def encode_reply(reply: AnyReply) -> bytes:
         | _REPLY_HAS_SECTIONS * bool(sections),
         reply.highest_sequence,
     )
-    data += _encode_timing(schedule) + bytes([len(reply.outcomes)])
+    data += _encode_timing(reply.schedule) + bytes([len(reply.outcomes)])
     if sections:
         data += _encode_sections(sections)
-    data += _encode_slots(schedule)
-    for outcome in reply.outcomes:
-        data += _OUTCOME.pack(outcome.sequence, outcome.code, outcome.value)
-    if reply.settings is not None:
-        data += reply.settings.encode_values()
-    return data if part is None else data + _encode_part(part)
+    return data, b"" if reply.settings is None else reply.settings.encode_values()
 
 
 def _read_settings(reader: _Reader) -> DeviceSettings:

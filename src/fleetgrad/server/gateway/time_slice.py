@@ -19,7 +19,7 @@ Item = TypeVar("Item")
 SLICE_SECONDS = 0.002
 _SLICE_WEIGHT = 1536
 """A poll weighs 1. The lookups of this weight usually fit a slice, so few rows are prepared twice."""
-_FETCH_WEIGHT, _OUTCOME_WEIGHT = 4, 24
+_FETCH_WEIGHT, _OUTCOME_WEIGHT = 4, 12
 
 
 class TimeSlice:
