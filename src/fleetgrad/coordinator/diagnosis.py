@@ -5,14 +5,14 @@ It is computed after the step, and no step reads it.
 
 import math
 import zlib
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, IntArray
-from fleetgrad.coordinator.pending import Candidate
+from fleetgrad.arrays import FloatArray
+from fleetgrad.coordinator.pending import Candidate, pack_keys
 from fleetgrad.coordinator.row_statistics import FLEET_STATISTIC_COUNT, RowComparison, standardize_statistics
 from fleetgrad.coordinator.state import State
 from fleetgrad.learning.interface import StepResult
@@ -77,31 +77,31 @@ def _explain_refusal(state: State, candidate: Candidate, code: OutcomeCode) -> R
 
 def encode_diagnosis(
     state: State,
-    decisions: Sequence[tuple[Candidate, OutcomeCode]],
+    candidates: Sequence[Candidate],
+    codes: Sequence[int],
     rows: Sequence[Candidate],
     result: StepResult | None,
     raw_statistics: FloatArray | None = None,
 ) -> bytes:
     """`result` is the learner's answer to `rows`, with its `rows` set, or None if they stay undecided."""
-    if not decisions:
+    if not candidates:
         return b""
-    keys = _create_keys(candidate for candidate, _ in decisions)
+    keys = pack_keys(candidates)
     order = keys.argsort()
-    statistics = np.full((FLEET_STATISTIC_COUNT, len(decisions)), _ABSENT, np.int8)
-    row_scores = np.full(len(decisions), np.nan)
+    statistics = np.full((FLEET_STATISTIC_COUNT, len(candidates)), _ABSENT, np.int8)
+    row_scores = np.full(len(candidates), np.nan)
     if result is not None and result.rows is not None:
-        record_indexes = keys[order].searchsorted(_create_keys(rows))
+        record_indexes = keys[order].searchsorted(pack_keys(rows))
         if raw_statistics is None:
             raw_statistics = RowComparison(result.rows, result.simulator_rows).measure_own_rows()
         values = standardize_statistics(raw_statistics).clip(-_MAX_STATISTIC, _MAX_STATISTIC)
-        statistics = np.full((len(values), len(decisions)), _ABSENT, np.int8)
+        statistics = np.full((len(values), len(candidates)), _ABSENT, np.int8)
         statistics[:, record_indexes] = np.rint(values / _STATISTIC_STEP)
         row_scores[record_indexes] = np.nan if result.scores is None else result.scores
     rules = {"": 0}
-    rule_indexes, scores = np.zeros(len(decisions), np.uint8), np.full(len(decisions), np.nan)
-    codes = np.frombuffer(bytes([code for _, code in decisions]), np.uint8)
-    for index in np.flatnonzero(codes[order] != OutcomeCode.APPLIED).tolist():
-        candidate, code = decisions[order[index]]
+    rule_indexes, scores = np.zeros(len(candidates), np.uint8), np.full(len(candidates), np.nan)
+    for index in np.flatnonzero(np.array(codes)[order] != OutcomeCode.APPLIED).tolist():
+        candidate, code = candidates[order[index]], OutcomeCode(codes[order[index]])
         if result is None or statistics[0, index] == _ABSENT:
             refusal = _explain_refusal(state, candidate, code)
         else:
@@ -113,10 +113,6 @@ def encode_diagnosis(
     parts = (part.tobytes() for part in np.split(statistics, [FLEET_STATISTIC_COUNT]))
     diagnosis = Diagnosis(list(rules), rule_indexes.tobytes(), encoded_scores, *parts)
     return zlib.compress(msgspec.msgpack.encode(diagnosis), zlib.Z_BEST_SPEED)
-
-
-def _create_keys(candidates: Iterable[Candidate]) -> IntArray:
-    return np.array([candidate.agent_index << 32 | candidate.sequence for candidate in candidates], np.int64)
 
 
 def decode_diagnosis(data: bytes) -> Diagnosis | None:

@@ -19,9 +19,9 @@ from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.diagnosis import encode_diagnosis
 from fleetgrad.coordinator.early_rows import EarlyRows, RowValues
 from fleetgrad.coordinator.entries import Forecast, Round, Step
-from fleetgrad.coordinator.manifest import encode_manifest
+from fleetgrad.coordinator.manifest import encode_decisions
 from fleetgrad.coordinator.pauses import get_lasting_pause_reason
-from fleetgrad.coordinator.pending import MAX_PENDING_PER_AGENT, Candidate, get_agent_indexes
+from fleetgrad.coordinator.pending import MAX_PENDING_PER_AGENT, Candidate, get_agent_indexes, pack_keys
 from fleetgrad.coordinator.population import advance_forecast, count_active_agents, read_forecast
 from fleetgrad.coordinator.sampling import (
     compute_sampling_rate,
@@ -64,12 +64,17 @@ def remove_replaced_keys(committed: CommittedState, candidates: list[Candidate])
 
 def _list_undecided(committed: CommittedState, submissions: list[Candidate]) -> list[Candidate]:
     """Reduce what the gateways hold to one candidate for each key that a round may decide, in key order."""
-    by_key = {(c.agent_index, c.sequence): c for c in remove_replaced_keys(committed, submissions)}
-    keys = sorted(by_key)  # in order, the index lookups touch each page once
-    decided_keys = committed.find_decided_keys(keys)
-    undecided = [by_key[key] for key in keys if key not in decided_keys]
-    revoked, version = committed.find_revoked({c.agent_index for c in undecided}), committed.state.version
-    return [c for c in undecided if c.agent_index not in revoked and c.base_version <= version]
+    submissions = remove_replaced_keys(committed, submissions)[::-1]  # the last one of each key applies
+    packed_keys, indexes = np.unique(pack_keys(submissions), return_index=True)
+    agent_indexes, sequences = (column.tolist() for column in np.divmod(packed_keys, 1 << 32))
+    keys = list(zip(agent_indexes, sequences, strict=True))  # in order, the lookups touch each page once
+    decided_keys, revoked = committed.find_decided_keys(keys), committed.find_revoked(agent_indexes)
+    version = committed.state.version
+    return [
+        candidate
+        for key, candidate in zip(keys, map(submissions.__getitem__, indexes.tolist()), strict=True)
+        if key not in decided_keys and key[0] not in revoked and candidate.base_version <= version
+    ]
 
 
 def _split_rows(
@@ -274,19 +279,19 @@ def compute_round(
     selected = select_candidates(committed, candidates, slots)
     selection, quarantined = selected.open_slots, committed.list_quarantined()
     sampling_rate = compute_sampling_rate(forecast.sampling, state.slot_span)
-    decisions = [
-        (candidate, OutcomeCode.FILTERED if candidate.agent_index in quarantined else candidate.refusal_code)
-        for candidate in selected.stale
+    decided = [*selected.stale, *selected.unsampled]
+    codes: list[int] = [
+        OutcomeCode.FILTERED if c.agent_index in quarantined else c.refusal_code for c in selected.stale
     ]
-    decisions += [(candidate, OutcomeCode.SUPERSEDED) for candidate in selected.unsampled]
-    del decisions[MAX_REFUSALS_PER_ROUND:]
+    codes += [OutcomeCode.SUPERSEDED] * len(selected.unsampled)
+    del decided[MAX_REFUSALS_PER_ROUND:], codes[MAX_REFUSALS_PER_ROUND:]
     decides_rows = _has_max_open_slots(state, forecast, len(selected.rows), sampling_rate)
     # Slots that were this sparsely used close, and their rows wait for the next window: open ones would add
     # more to 2f + 1 than to the rows. A sampled agent has no slot in the next window.
     is_sparse = sampling_rate == 1 and selection.participation <= 2 * state.config.max_adversary_fraction
     decides_rows &= not is_sparse
     decided_result = values = None
-    step, result, diagnostics, shortage, row_codes = None, None, {}, "", {}
+    step, result, diagnostics, shortage, row_codes = None, None, {}, "", list[int]()
     if not (pause_reason := get_lasting_pause_reason(state)):
         selection = selected.own_slots or selection
         pause_reason = shortage = _find_shortage_before_filter(state, selection)
@@ -302,13 +307,17 @@ def compute_round(
         if decides_rows:
             decided_result = replace(result, rows=batch.gradients) if result.rows is None else result
             accepted_code = OutcomeCode.SUPERSEDED if pause_reason else OutcomeCode.APPLIED
-            codes = np.where(result.accepted, accepted_code, OutcomeCode.FILTERED).tolist()
-            row_codes = dict(zip(batch.agent_indexes.tolist(), map(OutcomeCode, codes), strict=True))
+            row_codes = np.where(result.accepted, accepted_code, OutcomeCode.FILTERED).tolist()
         elif selected.own_slots:
             selection = selected.open_slots  # the entry's bound is that of the rows that stay pending
     if decides_rows:
-        rows = sorted(selected.rows, key=lambda row: row.agent_index not in row_codes)[:MAX_ROWS_PER_ROUND]
-        decisions += [(row, row_codes.get(row.agent_index, OutcomeCode.SUPERSEDED)) for row in rows]
+        judged_rows = selection.rows if decided_result else []
+        is_unjudged = ~np.isin(get_agent_indexes(selected.rows), get_agent_indexes(judged_rows))
+        other_rows = list(compress(selected.rows, is_unjudged.tolist()))[
+            : MAX_ROWS_PER_ROUND - len(judged_rows)
+        ]
+        decided += judged_rows + other_rows
+        codes += row_codes + [OutcomeCode.SUPERSEDED] * len(other_rows)
     active_count, next_window_rounds = state.active_count, 0
     if state.round_index == state.window.last_round:
         represented_count = round(len(selected.rows) / sampling_rate)
@@ -317,9 +326,7 @@ def compute_round(
     body = Round(
         round_index=state.round_index,
         step=step,
-        manifest=encode_manifest(
-            (c.agent_index, c.sequence, c.base_version, c.digest, code) for c, code in decisions
-        ),
+        manifest=encode_decisions(decided, codes),
         pause_reason=pause_reason,
         consumes_slots=decides_rows or is_sparse,
         row_count=len(selected.rows),
@@ -330,7 +337,7 @@ def compute_round(
         diagnostics=diagnostics,
         forecast=forecast,
         diagnosis=encode_diagnosis(
-            state, decisions, selection.rows, decided_result, values.raw_statistics if values else None
+            state, decided, codes, selection.rows, decided_result, values.raw_statistics if values else None
         ),
         sampling_rate=sampling_rate,
         cohort_size=selected.open_slots.cohort_size,

@@ -83,7 +83,7 @@ class RoundGenerator:
         codes = [OutcomeCode(record.code) for record in records]
         rows = self._generator.standard_normal((len(records), _ROW_SIZE), np.float32)
         result = StepResult(np.equal(codes, OutcomeCode.APPLIED), np.empty(0, np.int32), rows=rows)
-        return encode_diagnosis(self.state, list(zip(candidates, codes, strict=True)), candidates, result)
+        return encode_diagnosis(self.state, candidates, codes, candidates, result)
 
     def _create_step(self) -> Step:
         delta = self._generator.normal(0, _DELTA_STD, self.state.spec.block_size).round().astype(np.int32)
