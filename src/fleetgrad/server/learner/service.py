@@ -46,8 +46,8 @@ PREPARATION_DELAY_SHARE, MAX_PREPARATION_DELAY_SECONDS = 0.1, 0.9
 """Of a round. In this time after a close, the archiver and the acknowledgements have all cores."""
 EARLY_PULL_SHARE = 0.07
 """Of a round: how long before the close the leader starts on its rows. Agents aim to arrive by 0.2."""
-MIN_EARLY_ROUND_SIZE = 500
-"""The per-row work of a smaller round takes under 20 ms."""
+MIN_EARLY_ROUND_SIZE = 200
+"""The per-row work of a smaller round takes under 10 ms."""
 MIN_STEP_TIMEOUT_SECONDS = 30.0
 APPEND_TIMEOUT_SECONDS = 2.0
 ARCHIVE_TIMEOUT_SECONDS = 1.0
