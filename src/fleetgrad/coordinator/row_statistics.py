@@ -6,6 +6,7 @@ journal/decisions/suspects.md compares other statistics.
 import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray, process_row_chunks
+from fleetgrad.order_statistics import compute_median, compute_quantile
 
 STATISTIC_NAMES = (
     "norm",
@@ -92,10 +93,10 @@ def standardize_statistics(raw_statistics: FloatArray) -> FloatArray:
     """
     values = np.nan_to_num(np.ascontiguousarray(raw_statistics.T), posinf=0, neginf=0)
     log_norms = values[STATISTIC_NAMES.index("norm")]
-    is_nonzero = log_norms > np.quantile(log_norms, 0.75) + np.log(_MAX_ZERO_NORM_RATIO)
+    is_nonzero = log_norms > compute_quantile(log_norms, 0.75) + np.log(_MAX_ZERO_NORM_RATIO)
     is_centred = np.arange(len(values)) != SIMULATOR_AGREEMENT_INDEX
-    values[is_centred] -= np.median(values[is_centred][:, is_nonzero], axis=1, keepdims=True)
-    median_deviations = np.median(np.abs(values[:, is_nonzero]), axis=1, keepdims=True)
+    values[is_centred] -= compute_median(values[is_centred][:, is_nonzero].T)[:, None]
+    median_deviations = compute_median(np.abs(values[:, is_nonzero]).T)[:, None]
     deviations = np.maximum(DEVIATIONS_PER_MEDIAN_DEVIATION * median_deviations, _MIN_DEVIATION)
     statistics: FloatArray = values * is_nonzero / deviations
     return statistics

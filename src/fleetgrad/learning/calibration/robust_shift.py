@@ -7,6 +7,7 @@ A fifth of the rows that moves the mean by `b` deviations adds about `4 b²` to 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.order_statistics import compute_median, compute_quantile
 
 _EXCESS_RATE = 0.2
 _MODE_ITERATION_COUNT = 10
@@ -32,14 +33,18 @@ def update_suspect_directions(
 def _estimate_center(values: FloatArray, projection: FloatArray) -> FloatArray:
     """Return the mean, with Gaussian weights around the mode of `values @ projection`."""
     points = values @ projection
-    mode = np.median(points, axis=0)
+    mode = compute_median(points)
     for _ in range(_MODE_ITERATION_COUNT):
         distances = np.square(points - mode).sum(axis=1)
         weights = np.exp((distances.min() - distances) / 2)
-        weights = np.minimum(weights, np.quantile(weights, _FULL_WEIGHT_QUANTILE))
-        mode = np.average(points, axis=0, weights=weights)
-    center: FloatArray = np.average(values, axis=0, weights=weights)
-    return center
+        weights = np.minimum(weights, compute_quantile(weights, _FULL_WEIGHT_QUANTILE))
+        mode = _compute_mean(points, weights)
+    return _compute_mean(values, weights)
+
+
+def _compute_mean(values: FloatArray, weights: FloatArray) -> FloatArray:
+    mean: FloatArray = (values * weights[:, None]).sum(axis=0) / weights.sum()
+    return mean
 
 
 def estimate_forgeable_shift(directions: FloatArray) -> float:

@@ -6,6 +6,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.defence.covariance import Covariance
+from fleetgrad.order_statistics import compute_quantile
 
 _USUAL_FRACTION = 0.2
 _SEARCH_COUNT = 3
@@ -73,7 +74,7 @@ def find_coalitions(covariance: Covariance, start_scores: FloatArray, max_fracti
         for _ in range(_ITERATIONS):
             labels = (scores >= np.partition(scores, boundary, axis=0)[boundary]) - np.float32(fraction)
             scores = predictor @ labels
-        edges = np.quantile(scores, [1 - 1.4 * fraction, 1 - 0.7 * fraction], axis=0)
+        edges = np.array([compute_quantile(scores, 1 - factor * fraction) for factor in (1.4, 0.7)])
         best = (edges[1] - edges[0]).argmax()
         lower, upper = edges[:, best].tolist()
         gap_ratio = (upper - lower) / (_MIN_GAP + len(starts) ** -0.5)

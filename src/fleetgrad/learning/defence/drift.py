@@ -3,6 +3,7 @@
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.order_statistics import compute_median, compute_quantile
 
 _SIMULATOR_QUANTILE = 0.85
 _MIN_LIMIT = 0.5
@@ -14,10 +15,10 @@ def compute_drift_limits(
     projections: FloatArray, simulator_projections: FloatArray
 ) -> tuple[FloatArray, FloatArray]:
     """Return each column's median, and how far above it a projection keeps its full weight."""
-    medians = np.median(projections, axis=0)
+    medians = compute_median(projections)
     return medians, np.maximum(
-        np.quantile(simulator_projections, _SIMULATOR_QUANTILE, axis=0) - medians,
-        _MIN_LIMIT * np.median(np.abs(projections - medians), axis=0) + 1e-9,
+        compute_quantile(simulator_projections, _SIMULATOR_QUANTILE) - medians,
+        _MIN_LIMIT * compute_median(np.abs(projections - medians)) + 1e-9,
     )
 
 

@@ -13,6 +13,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray, IntArray
 from fleetgrad.learning.defence.covariance import Covariance
+from fleetgrad.order_statistics import compute_median
 
 _AXIS_COUNT = 5
 _MEMBER_RIDGE = 0.75
@@ -69,7 +70,9 @@ def compute_tail_weights(
         projections[sample] -= own_projections
         median, deviation = _estimate_bulk(projections[sample])
         scores = (projections - median) / deviation * np.sign(scales)
-        skew = (member_projections.mean() - np.median(member_projections)) / (member_projections.std() + 1e-9)
+        skew = (member_projections.mean() - compute_median(member_projections)) / (
+            member_projections.std() + 1e-9
+        )
         excesses = np.sign(scores[sample]) * np.maximum(np.abs(scores[sample]) - _TAIL_SCORE, 0)
         weighted_excesses = unopposed[sample] * excesses
         for sign in (1, -1):
@@ -104,10 +107,10 @@ def _compute_cosine(first: FloatArray, second: FloatArray) -> float:
 
 def _estimate_bulk(values: FloatArray) -> tuple[float, float]:
     """Return the median and the standard deviation of `values` without their tails."""
-    distances = np.abs(values - np.median(values))
-    bulk = values[distances <= _BULK_SCORE * np.median(distances) / NORMAL_MAD]
-    median = float(np.median(bulk))
-    return median, float(np.median(np.abs(bulk - median))) / _BULK_MAD + 1e-6
+    distances = np.abs(values - compute_median(values))
+    bulk = values[distances <= _BULK_SCORE * compute_median(distances) / NORMAL_MAD]
+    median = float(compute_median(bulk))
+    return median, float(compute_median(np.abs(bulk - median))) / _BULK_MAD + 1e-6
 
 
 class _AxisFinder:
