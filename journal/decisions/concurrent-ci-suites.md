@@ -21,6 +21,12 @@ The model schedules then took 1,990 s of the recovery suite's six workers, so th
 
 The last three runs had failing tests, some of which waited for timeouts.
 
+## Two phases
+
+Three runs in a row then failed, each on one test with a timeout. The 32 cores are hyperthreads, so a group's own cores did not isolate it:
+the unit tests and the model schedules saturate their siblings. The cluster suites now run first, on 12, 10 and 10 cores with 1.6 or more for each worker,
+and the others follow on all 32. This gives up the goal of 15 minutes for a lower density.
+
 ## What limits it
 
 The two cluster groups are CPU-bound: a cluster starts 18 Python processes, and 260 tests run twice, once for each etcd.
