@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from fleetgrad.agent.channel import HTTP_IPV4_OVERHEAD, UDP_IPV4_OVERHEAD
 from fleetgrad.config.environment import BUILDINGS
 from fleetgrad.config.scenario import Scenario
-from fleetgrad.coordinator.entries import Round, decode_entry
+from fleetgrad.coordinator.entries import EntryBody, decode_entry
 from fleetgrad.coordinator.job_inputs import apply_scaling, load_job
 from fleetgrad.coordinator.population import MIN_POPULATION_FRACTION
 from fleetgrad.coordinator.slots import choose_window_rounds
@@ -98,9 +98,9 @@ def _choose_worker_count(scenario: Scenario, machine_count: int) -> int:
     return min(math.ceil(2 * core_count), count_usable_cores())
 
 
-def _iterate_rounds(client: AdminClient, first_index: int) -> Iterator[Round]:
+def _iterate_bodies(client: AdminClient, first_index: int) -> Iterator[EntryBody]:
     for page in client.iterate_entry_pages(first_index):
-        yield from (entry.body for entry in map(decode_entry, page) if isinstance(entry.body, Round))
+        yield from (entry.body for entry in map(decode_entry, page))
 
 
 def _watch_training(
@@ -188,6 +188,6 @@ def run_live_fleet(
     version, coefficients = client.get_coefficients()
     parameters = basis.reconstruct(coefficients)
     recorder.record_policy(end_seconds.value, version, parameters)
-    rounds = _iterate_rounds(client, first_index)
-    report = recorder.create_report(statistics, rounds, time.monotonic() - wall_start_time)
+    bodies = _iterate_bodies(client, first_index)
+    report = recorder.create_report(statistics, bodies, time.monotonic() - wall_start_time)
     return RunResult(report, trainer.task, basis.spec, parameters)

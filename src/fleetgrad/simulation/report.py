@@ -9,7 +9,7 @@ import numpy as np
 
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.scenario import Scenario
-from fleetgrad.coordinator.entries import Round
+from fleetgrad.coordinator.entries import EntryBody, Rollback, Round
 from fleetgrad.envs.buildings.task import BuildingTask
 from fleetgrad.envs.task import Task
 from fleetgrad.learning.evaluation import evaluate_returns
@@ -124,8 +124,9 @@ class RunRecorder:
         self._evaluations.append((fleet_seconds / 3600, version, future))
 
     def create_report(
-        self, statistics: FleetStatistics, rounds: Iterable[Round], wall_seconds: float
+        self, statistics: FleetStatistics, bodies: Iterable[EntryBody], wall_seconds: float
     ) -> Report:
+        """`bodies` has the run's rounds in their order, and its rollbacks."""
         curve = [
             CurvePoint(hours, version, float(f.result().mean())) for hours, version, f in self._evaluations
         ]
@@ -136,7 +137,11 @@ class RunRecorder:
         pause_counts: Counter[str] = Counter()
         totals: dict[str, list[float]] = {}
         row_counts, adversary_bounds, versions = [], [], [curve[0].version]
-        for body in rounds:
+        rollback_count = 0
+        for body in bodies:
+            rollback_count += isinstance(body, Rollback)
+            if not isinstance(body, Round):
+                continue
             if body.step is None:
                 pause_counts[body.pause_reason.partition(":")[0]] += 1
                 continue
@@ -170,8 +175,7 @@ class RunRecorder:
             request_count=statistics.request_count,
             honest_refusal_rate=next(group.refusal_rate for group in groups if group.group == "honest"),
             paused_rounds=dict(pause_counts),
-            # A version that no round produced is a rollback.
-            rollback_count=int((np.diff([*versions, curve[-1].version + 1]) > 1).sum()),
+            rollback_count=rollback_count,
             committed_round_fraction=len(row_counts) / max(len(row_counts) + pause_counts.total(), 1),
             mean_adversary_bound=float(np.mean(adversary_bounds or 0)),
             mean_row_count=float(np.mean(row_counts or 0)),

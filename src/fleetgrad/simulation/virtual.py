@@ -7,6 +7,7 @@ Shards and batches are fixed by the scenario, so the result does not depend on t
 """
 
 import hashlib
+import itertools
 import math
 import tempfile
 import time
@@ -21,7 +22,7 @@ from fleetgrad.agent.channel import UDP_IPV4_OVERHEAD
 from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.config.scenario import SIMULATED_REPLICA_COUNT, Scenario
 from fleetgrad.coordinator import commit
-from fleetgrad.coordinator.entries import Enrolment, Round
+from fleetgrad.coordinator.entries import Enrolment, Rollback, Round
 from fleetgrad.coordinator.genesis import create_genesis_entry
 from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_table
 from fleetgrad.coordinator.pending import Candidate
@@ -169,7 +170,9 @@ def run_virtual_fleet(scenario: Scenario, worker_count: int, report_progress: Pr
             recorder.record_policy(close_time, version, parameters)
             learner.stop_process()
             statistics = fleet.get_statistics(close_time)
-        report = recorder.create_report(statistics, archive.iterate_rounds(0), time.monotonic() - start_time)
+        rollbacks = [entry.body for entry in archive.iterate_admin_entries(Rollback)]
+        bodies = itertools.chain(archive.iterate_rounds(0), rollbacks)
+        report = recorder.create_report(statistics, bodies, time.monotonic() - start_time)
         report.rounds_over_adversary_bound = _count_rounds_over_bound(archive, trainer)
         archive.close()
     return RunResult(report, trainer.task, basis.spec, parameters)
