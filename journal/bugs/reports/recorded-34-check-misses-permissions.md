@@ -7,7 +7,7 @@ those histories were not run again.
 
 **Fix.** The lower bound now comes from every agent's replies that arrived before the request was sent, less the clock skew if several machines recorded.
 
-A stop that the log lost is found if any agent received it. Otherwise neither input has a trace of it, and only tests/faults/audit/permissions.py, which reads the
+A stop that the log lost is found if any agent received it. Otherwise neither input has a trace of it, and only tests/faults/audit/checker.py, which reads the
 operator's commands, can find it. Clock offsets need `--max-clock-skew-seconds`, because an offset and a stale reply give the same history. The manual now states both.
 The single failure of `versions verify` and the two lost audit machines were not investigated.
 

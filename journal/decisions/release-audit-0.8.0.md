@@ -1,0 +1,92 @@
+# The audit of release 0.8.0 checks clients and operators against one timeline of the log
+
+The auditor, a model, wrote none of the product. [The earlier audits](release-audit.md) describe the schedules' origin.
+
+## Promises and their checks
+
+"Audit" is `tests/faults/audit/checker.py`, with the promise's name. Each name has a seeded violation in `test_audit_checker.py` or `test_audit_operations.py`.
+
+| Promise | Source | Check |
+|---|---|---|
+| A saved version is on a majority with its gradients' IDs, and is never lost or rewritten | The brief | Audit: `version_durable`, `version_immutable`, `manifest_authentic` |
+| One total order; never an older version; the latest or a refusal | The brief | Audit: `total_order`, `monotonic_versions`, `latest_version` |
+| At most once; acknowledged after the commit; safe retries | The brief, history.md | Audit: `at_most_once`, `outcome_committed`, `outcome_final` |
+| Old gradients are refused explicitly | The brief | Audit: `version_lag`, and `outcome_committed` for the refusal |
+| Too few rows pause a round | The brief | Audit: `pause_rule`, `one_row_per_window` |
+| The margin under 20% adversaries | The brief, results.md | Paired fleets of the `learning` schedule |
+| A few hundred KB an hour | The brief, agent.md | Audit: `traffic_bounded`, from the agent's own meter. The fleet's report counts at the links |
+| A reply permits only what the log does, and reports rollbacks | protocol.md | Audit: `permission_committed` |
+| A device acts only within a lease from after its last stop | agent.md | Audit: `permission_leased`, `lease_duration` |
+| A stop arrives within minutes | rollout.md | Audit: `stop_timely`. The percentiles are `experiments/stop_latency.py`'s |
+| Every device that acts outside the rollout is counted | rollout.md | Audit: `stop_counted`. `rolled_back_count` has only `tests/server/devices/test_stop_invariant.py` |
+| Promotion and canary | rollout.md | Audit: `stable_policy`, `promotion_restores`. A history does not show on which weights a device acts |
+| A ramp is linear, skips no step and is never early | rollout.md | Audit: `ramp_gradual`, and `permission_committed` at each step |
+| A rollback restores its source; a repeated automatic one lasts | operations.md | Audit: `rollback_restores`, `lasting_pause` |
+| Exit status 0 or 3 means in effect, and 0 in the repository | repository.md | Audit: `change_committed`, `change_confirmed` |
+| A write takes effect at most once, and undoes no later one | operations.md | Audit: `change_requested` |
+| Roles; a revoked operator is refused at once | operations.md | Audit: `role_enforced` |
+| Generations rise, the old key is ignored, devices follow | keys.md | Audit: `key_generation`, `old_key_ignored`, `new_key_followed` |
+| An old or empty disk catches up before it votes or answers | recovery.md | The `disks` schedule, through the checks above |
+| Training continues with a majority, and resumes by itself | promises.md | The fleets' reports, and `tests/faults/live` |
+| Label shares and exclusions | rollout.md | **Not audited.** `fleetgrad check` and `tests/coordinator/test_rollout.py` |
+| A restore has every confirmed change; fencing; 24 hours of leases without a repository | repository.md | **Not audited**, beyond `repository verify`. `tests/faults/test_lost_cluster.py` |
+| Membership changes, certificate rotation, sampling | membership.md, deployment.md, architecture.md | **Not audited.** `tests/faults/test_replacement_under_load.py`, `tests/cluster`, `experiments/sampled_fleet.py` |
+
+## The checker
+
+The earlier `permissions.py` compared replies with the operator's commands alone. That cannot express a ramp or a canary, and the devices on another machine have no record of the commands.
+
+| Option | Verdict |
+|---|---|
+| Model each feature from the commands | A ramp's steps and a rollback's version are only in the log |
+| Compare replies with the log alone, as `fleetgrad check` does | It accepts a log that lost a stop |
+| **Match commands to entries, and replies to the log's states** | Chosen. An entry was committed between its creation and that of its successor, or the end of its command. Each reply must fit a state between its request and its arrival |
+
+The price is a bound on the replicas' clocks, `--clock-skew-seconds`. After each command the recorder reads the repository's head, and for one command it freezes the store.
+The report counts the checked records of each promise, and the checker fails if a basic one has none.
+
+`fleetgrad check` reports `traffic_bounded` for the 40 stored devices, because it assumes the cluster's clock and theirs is 45 times faster. The audit's checker knows their clock.
+
+### Expired numbers
+
+`expiry.py` was written from docs/history.md, and then compared with `simulation/history/expiry.py` and the archive's code.
+The product's checker had the right round counts. But it excused `CONFLICT` and `STALE` in any gap between two old numbers, although a gap of over 4,096 joins a range only beyond 64 ranges. That is fixed.
+It stays more lenient than the audit's in one way: it judges a stale base version by the end of the log, and not by the time of the reply.
+
+## Runs on one machine
+
+All processes shared three cores of a busy machine, with etcd 3.5 and MinIO on loopback. A power loss was `SIGKILL`, so these runs do not test `fsync`.
+The schedules keep every earlier step, and add the loss of a site and the commands of 0.8.0.
+
+| Run | Requests | Result |
+|---|---|---|
+| `disks`, 1,000 online | 281,569, and those of the 40 devices | No violation. 36 commands exited with 0, two with 3, one with 1 during a power loss, and four were forbidden |
+| `learning`, `year.toml` under `graded_descent`, 3,000 online, `time_scale=2` | 71,968 | No violation in 39 versions |
+| Hostile clients alone, 2,282 paused rounds, `retention_days=0`, 12 killed replicas, 3 with an empty disk | 95,637 | No violation in either checker. 45 answers needed the rule of expired numbers |
+
+The first run committed only 22 rounds of 121, and none after the job update. Its one fleet worker had a third of a core, and a job update makes it fit every building again. Its submissions came in bursts 45 s apart.
+
+A wrong turn: I first set the year fleets to `time_scale=6` for replicas of two cores. That lowers the load, which is what recorded-30 objects to, so the schedule's 10 stays and a fleet of `murrow.toml` runs at the original 15.
+
+## Changed tests, against e955dcd
+
+Of 1,747 test functions, 261 names are gone and 181 bodies changed. These were read; the others, mostly of receipts, restores, meter files and the supervisor, were not.
+
+| Tests | Verdict |
+|---|---|
+| The gateway's: `test_gateway_service.py`, `test_transports.py`, `test_updates.py`, `test_cache_bounds.py`, `test_rounds.py`, `test_codec.py` | As strict, except that other tasks now run between batches and not between datagrams, so one test sets the batch size to 1. That is the design |
+| `test_missing_reports.py`, `test_delayed_fetches.py`, `test_device_reports.py` | Stricter about counts, through a property test. Five cases had no successor: a report across a restart, a peer's clock that was set back, a fault after a restarted counter, delayed fetches at a restarted worker, and truncated files. `test_report_order.py` has them, and all passed |
+| `test_retries_in_flight.py` | Each case has a successor in `test_daemon.py`, and two expected failures became tests |
+| `test_controller_state.py` | The twelve deleted tests inferred an override's mode from an old log. The controller now holds the occupant's temperature instead, which a property test covers. Different, and not looser |
+| `test_return_check.py` | **Looser where pairs are now randomized:** clear harm may act for 13 episodes instead of 7, and a good policy loses one episode in 47 instead of none. Noisy stationary returns and three missing fallback returns in four had no successor; `test_return_check_noise.py` has them, and both passed |
+| The takeover tests, now `test_hostile_majority.py` | **Weaker, as the product is.** 70% negated rows had to cause a rollback with a gain above 0.75. Now they must raise a lasting alert, on eight seeds instead of one, and either the gain stays or devices refuse. Without ranges, that gain need only be positive. It is outside the 20% promise |
+| `test_tails.py` | New since e955dcd. Its limits are fixed numbers on seeded data, and each test asserts a weight |
+
+## Capabilities without an earlier independent test
+
+| Capability | Trial on a running cluster | Result |
+|---|---|---|
+| The batched gateway | Two runs of 14,400 requests from 600 devices, in shuffled bursts: valid, sent four times, mutated before sealing, corrupted, oversized, and of unknown agents | No request was served twice, no corrupt or undecodable one was served, and no reply exceeded its request without a cookie |
+| `training coverage` | At version 0, and after 39 versions of `year.toml` under `graded_descent` | `unknown`, and then `covered` |
+
+The fleet's report counted a job update and promotions as rollbacks, because it counted gaps between the rounds' versions. It now counts the entries.
