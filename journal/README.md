@@ -67,6 +67,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [fleet-influence](decisions/fleet-influence.md): Trusted steps, and how much the fleet may move the policy
 - [fleet-peak](decisions/fleet-peak.md): Keeping the fleet's peak down with only gradients on the uplink
 - [forks](decisions/forks.md): A restore of a backup takes over its repository, and forks only if it cannot read it
+- [free-text-in-events](decisions/free-text-in-events.md): Text in an events file is harmless only if a closed grammar explains it
 - [gateway-request-path](decisions/gateway-request-path.md): The gateway caches catch-ups and keys, draws slots on arrays, and still decides one request at a time
 - [generated-fleet](decisions/generated-fleet.md): Test the target size with lightweight devices on the agent's own planner, beside real agents
 - [hedged-submissions](decisions/hedged-submissions.md): Submissions that are sent to a dead replica
@@ -112,6 +113,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [recovery](decisions/recovery.md): Telling an old disk from a restart
 - [refinement-in-all-buildings](decisions/refinement-in-all-buildings.md): Refine the policy's day in every building, with a doubled peak price
 - [refinement](decisions/refinement.md): Refining the policy's day in each home
+- [release-audit-0.8.0](decisions/release-audit-0.8.0.md): The audit of release 0.8.0 checks clients and operators against one timeline of the log
 - [release-audit](decisions/release-audit.md): The audit of release 0.5.0
 - [remembering-colluders](decisions/remembering-colluders.md): Remembering colluders
 - [repository](decisions/repository.md): The log is stored in one create-if-absent sequence, and names its own repository
@@ -122,6 +124,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [rollout-report](decisions/rollout-report.md): Measuring savings on the utility's meters
 - [round-latency](decisions/round-latency.md): From the close to the acknowledgement
 - [round-schedule](decisions/round-schedule.md): Closing rounds on time, through failovers
+- [round-timeline](decisions/round-timeline.md): Each process logs the phases of a round, on request
 - [safe-start](decisions/safe-start.md): A version 0 that imitates the schedule
 - [sampled-slots](decisions/sampled-slots.md): Sample a large fleet's slots with a draw that a device learns only by being seen
 - [server-key](decisions/server-key.md): A leaked server key, and labels on the metrics port
@@ -152,6 +155,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [upgrades-and-job-updates](decisions/upgrades-and-job-updates.md): Upgrades, downgrades and a year of job updates
 - [verified-reads](decisions/verified-reads.md): Verifying each read of the archive
 - [version-0-from-the-simulator](decisions/version-0-from-the-simulator.md): Build version 0 and the default scaling from the simulator's description
+- [where-the-time-goes](decisions/where-the-time-goes.md): Measure where the time goes at full size, and load the cluster until it breaks
 - [winter](decisions/winter.md): Heating days of `homes.toml`
 
 ## Bugs
@@ -634,6 +638,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [recorded-31](bugs/rounds/recorded-31-late-version-after-restarts.md),
 [recorded-33](bugs/rounds/recorded-33-stale-submissions-under-attack.md),
 [rotation-1](bugs/rounds/rotation-1-explicit-default-overridden.md),
+[sampling-1](bugs/rounds/sampling-1-outage-in-the-first-window.md),
 [tools-6](bugs/rounds/tools-6-quarantined-submissions-applied.md)
 
 ### stop-counts
