@@ -107,7 +107,8 @@ def _split_sampled(
     agent_indexes, span = get_agent_indexes(submissions), state.slot_span
     is_sampled = has_sampled_slots(slots, create_span_table(forecast.sampling, span), agent_indexes)
     horizon_table = create_horizon_table(forecast.sampling, span, forecast.window_rounds, span.first_round)
-    is_unsampled = ~has_sampled_slots(slots, horizon_table, agent_indexes)
+    is_unsampled = ~is_sampled
+    is_unsampled[~is_sampled] = ~has_sampled_slots(slots, horizon_table, agent_indexes[~is_sampled])
     return list(compress(submissions, is_sampled.tolist())), list(
         compress(submissions, is_unsampled.tolist())
     )
@@ -126,8 +127,8 @@ def _select_rows(
     if sampling_rate == 1:
         return select_unsampled_rows(committed, slots, forecast, span, rows)
     table = create_span_table(forecast.sampling, span)
-    agent_indexes = np.fromiter(seen_agents, np.int64)
-    cohort_size = int(has_sampled_slots(slots, table, agent_indexes).sum()) if slots else len(rows)
+    other_agents = np.fromiter(seen_agents.difference(row.agent_index for row in rows), np.int64)
+    cohort_size = len(rows) + (int(has_sampled_slots(slots, table, other_agents).sum()) if slots else 0)
     probability = sampling_rate * span.slot_probability
     selection = select_cohort_rows(committed.state, forecast, probability, rows, cohort_size)
     return replace(selection, cohort_size=cohort_size)
