@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+import math
 import time
 from unittest.mock import Mock, patch
 
@@ -190,6 +191,28 @@ def test_request_with_a_session_passes_waiting_first_contacts(worker):
         assert worker.replies[1:] == [reply for [reply] in [replies[-1], *replies[:-1]]]  # cookies differ
 
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("request_count", [1, 2])
+def test_only_a_large_batch_is_admitted_before_the_next_confirmation(worker, monkeypatch, request_count):
+    async def run_test():
+        admission = worker.service.admission
+        admission.next_confirmation_time = math.inf
+        for _ in range(request_count):
+            worker.send_request(admission.receive_datagram)
+        async with run_in_background(admission.admit_arrivals()):
+            await asyncio.sleep(0)
+            assert len(admission) == (1 if request_count == 1 else 0)
+
+    monkeypatch.setattr("fleetgrad.server.gateway.admission._MIN_EARLY_BATCH_SIZE", 2)
+    asyncio.run(run_test())
+
+
+def test_confirmation_covers_the_socket_and_its_first_contacts(worker):
+    admission, datagrams = worker.service.admission, [worker.client.seal(worker.client.encode())]
+    admission.read_datagrams = lambda: (datagrams, np.zeros(1, ROUTE), np.zeros(1, HOST))
+    admission.admit_next_batch()
+    assert (len(admission), worker.service._gateway.unconfirmed_count) == (0, 1)
 
 
 def test_full_queue_of_first_contacts_drops_only_further_first_contacts(worker, monkeypatch):

@@ -39,6 +39,7 @@ async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
         udp_transport = UdpListener(config.listen_host, address.agent_udp_port)
         cleanup.callback(udp_transport.close)
         service.responder.transmit_replies = udp_transport.transmit_replies
+        service.admission.read_datagrams = udp_transport.read_datagrams
         http_transport = HttpListener(service.admission.receive_datagram, raise_connection_limit())
         async with (
             serve_internal_routes(config, address.gateway_ports[worker_index], service.list_peer_routes()),

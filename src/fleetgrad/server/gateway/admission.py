@@ -9,6 +9,7 @@ drops the excess, which costs the worker nothing.
 """
 
 import asyncio
+import time
 from collections import deque
 from collections.abc import Callable
 
@@ -34,6 +35,8 @@ MAX_FIRST_CONTACTS = 20_000
 BATCH_SIZE = 2048
 _COLLECTION_SECONDS = 0.02
 """The pause after the last waiting request is admitted, so that the next ones share a batch."""
+_MIN_EARLY_BATCH_SIZE = 128
+"""Fewer requests wait for the next confirmation, since a batch's fixed cost is that of about this many."""
 _LOOKUP_BATCH_SIZE = 64
 """In batches, IDs that are not enrolled are dropped faster than a socket can deliver them."""
 MAX_UNKNOWN_CONTACTS = 20_000
@@ -96,6 +99,10 @@ class AdmissionQueue:
         self._unknown: list[_UnknownContacts] = []
         self._unknown_count = 0
         self._has_arrivals = asyncio.Event()
+        self.read_datagrams: Callable[[], tuple[list[bytes], Rows, Rows]] | None = None
+        """Returns the socket's datagrams. Each admission calls it, so the listener's pause delays nothing."""
+        self.next_confirmation_time = 0.0
+        """On the monotonic clock. The caller of `admit_next_batch` keeps it current."""
         gateway.intake.defer_unauthenticated = lambda batch, keys: self._defer_unknown(batch, keys.tolist())
 
     def __len__(self) -> int:
@@ -106,34 +113,59 @@ class AdmissionQueue:
         self._single_arrivals.append(Arrival(datagram, host, send, self._get_time(), has_connection))
         self._has_arrivals.set()
 
+    @property
+    def _is_full(self) -> bool:
+        return len(self._arrivals) + self._gateway.unconfirmed_count >= _MAX_READ_BACKLOG
+
+    def _add_datagrams(self, datagrams: list[bytes], routes: Rows, hosts: Rows) -> None:
+        if datagrams:
+            self._gateway.counters["bytes_received"] += sum(map(len, datagrams))
+            self._arrivals.add_batch(create_routed_arrivals(datagrams, routes, hosts, self._get_time()))
+            self._has_arrivals.set()
+
     async def receive_batch(self, datagrams: list[bytes], routes: Rows, hosts: Rows) -> None:
-        self._gateway.counters["bytes_received"] += sum(map(len, datagrams))
-        self._arrivals.add_batch(create_routed_arrivals(datagrams, routes, hosts, self._get_time()))
-        self._has_arrivals.set()
-        while len(self._arrivals) + self._gateway.unconfirmed_count >= _MAX_READ_BACKLOG:
+        self._add_datagrams(datagrams, routes, hosts)
+        while self._is_full:
             await asyncio.sleep(SLICE_SECONDS)
 
     async def admit_arrivals(self) -> None:
         while True:
             await self._has_arrivals.wait()
-            self.admit_next_batch()
-            # Half a slice, so that answers keep up with first contacts and their follow-up requests.
-            time_slice, batches = TimeSlice(SLICE_SECONDS / 2), list[Arrivals]()
-            while self._first_contacts and not (batches and time_slice.is_expired):
-                batches.append(self._load_sessions(self._first_contacts.take_batch(_LOOKUP_BATCH_SIZE)))
-            if batches and (batch := join_batches(batches)):
-                self._admit(batch)
+            is_due = time.monotonic() >= self.next_confirmation_time or len(self) >= _MIN_EARLY_BATCH_SIZE
+            if is_due := is_due or bool(self._first_contacts):
+                self._admit_batches(self._take_known_arrivals() + self._load_first_contacts())
             if not len(self):
                 self._has_arrivals.clear()
-            await wait_for_next_poll(0 if len(self) else _COLLECTION_SECONDS, MAX_REQUEST_DELAY_SECONDS)
+            pause_seconds = 0 if is_due and len(self) else _COLLECTION_SECONDS
+            await wait_for_next_poll(pause_seconds, MAX_REQUEST_DELAY_SECONDS)
 
     def admit_next_batch(self) -> None:
-        """Admit the next requests that need no lookup, and queue the first contacts among them."""
+        """Call it before each confirmation. A backlog of first contacts is left to `admit_arrivals`."""
+        has_backlog = bool(self._first_contacts)
+        self._admit_batches(
+            self._take_known_arrivals() + ([] if has_backlog else self._load_first_contacts())
+        )
+
+    def _admit_batches(self, batches: list[Arrivals]) -> None:
+        if batches := list(filter(None, batches)):
+            self._admit(join_batches(batches))
+
+    def _load_first_contacts(self) -> list[Arrivals]:
+        """Use half a slice, so that answers keep up with first contacts and their follow-up requests."""
+        time_slice, batches = TimeSlice(SLICE_SECONDS / 2), list[Arrivals]()
+        while self._first_contacts and not (batches and time_slice.is_expired):
+            batches.append(self._load_sessions(self._first_contacts.take_batch(_LOOKUP_BATCH_SIZE)))
+        return batches
+
+    def _take_known_arrivals(self) -> list[Arrivals]:
+        """Return the next requests that need no lookup, and queue the first contacts among them."""
+        if self.read_datagrams and len(self._arrivals) < BATCH_SIZE and not self._is_full:
+            self._add_datagrams(*self.read_datagrams())
         if self._single_arrivals:
             self._arrivals.add_batch(create_arrivals(self._single_arrivals))
             self._single_arrivals = []
         if not self._arrivals:
-            return
+            return []
         batch = self._arrivals.take_batch(BATCH_SIZE)
         rows = batch.rows
         rows["session_index"] = self._gateway.sessions.find_indexes(rows["envelope"]["agent_id"])
@@ -143,8 +175,7 @@ class AdmissionQueue:
             self._first_contacts.add_batch(first_contacts[:capacity])
             # A refusal would need the session's keys.
             self._gateway.responder.drop_requests(first_contacts[capacity:], "dropped_first_contact")
-        if others := batch.select_rows(~is_first_contact):
-            self._admit(others)
+        return [batch.select_rows(~is_first_contact)]
 
     def _load_sessions(self, batch: Arrivals) -> Arrivals:
         """Return the requests whose agents are enrolled, which now have a session."""

@@ -49,7 +49,9 @@ MAX_QUEUE_SECONDS = 5.0
 _QUEUE_SHARE = 0.5
 """Of the worker's time, for the expensive requests of all devices together."""
 _IDLE_POLL_SECONDS = 0.05
-"""Of the archive, while no exchange waits for a round. Each confirmation reads it too."""
+"""Of the archive, unless an exchange waits for a round that is due. Each confirmation reads it too."""
+_CLOSE_ERROR_SECONDS = 0.25
+"""A worker learns the time of the next close from the last entry, so its estimate can be late."""
 _QUEUE_BATCH_SIZE = 64
 
 logger = logging.getLogger(__name__)
@@ -125,7 +127,11 @@ class GatewayService:
         idle_seconds = max(_IDLE_POLL_SECONDS / max(self._time_scale, 1), POLL_SECONDS)
         while True:
             self._follower.refresh_state()
-            await wait_for_next_poll(POLL_SECONDS if self._gateway.has_waiting_exchanges else idle_seconds)
+            close_time = self._follower.clock.get_earliest_close_time(self._follower.state)
+            is_due = (
+                self._gateway.has_waiting_exchanges and time.monotonic() > close_time - _CLOSE_ERROR_SECONDS
+            )
+            await wait_for_next_poll(POLL_SECONDS if is_due else idle_seconds)
 
     async def _answer_due_exchanges(self) -> None:
         """A large round's acknowledgements take long enough to make the learner's next pull time out."""
@@ -165,12 +171,14 @@ class GatewayService:
             CONFIRMATION_INTERVAL_SECONDS / max(self._time_scale, 1), MIN_CONFIRMATION_INTERVAL_SECONDS
         )
         while True:
-            start_time = time.monotonic()
-            self.admission.admit_next_batch()
+            next_start_time = time.monotonic() + extend_if_starved(
+                interval_seconds, MAX_REQUEST_DELAY_SECONDS
+            )
+            self.admission.next_confirmation_time = next_start_time
             self._has_requests.clear()
             await self._serve_batch()
-            next_start_time = start_time + extend_if_starved(interval_seconds, MAX_REQUEST_DELAY_SECONDS)
             await asyncio.sleep(next_start_time - time.monotonic())
+            self.admission.admit_next_batch()
             if self._refusal_reason is None:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(extend_if_starved(IDLE_CONFIRMATION_INTERVAL_SECONDS)):

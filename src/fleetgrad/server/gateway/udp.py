@@ -12,8 +12,11 @@ from fleetgrad.server.sockets import bind_socket
 BUFFER_BYTES = 16 << 20
 """Room for several thousand agents that retry at once. Linux caps it at net.core.rmem_max."""
 MAX_BATCH_SIZE = 1024
-_COLLECTION_SECONDS = 0.002
+_MIN_COLLECTION_SECONDS, _MAX_COLLECTION_SECONDS = 0.002, 0.02
 """The pause after the socket is drained, so that datagrams share the cost of the next read."""
+_BURST_BYTES_PER_SECOND = 400e6
+"""The pause ends before this rate fills the buffer. Linux charges 0.8 to 2.3 KB for each datagram."""
+_MAX_EXTENSION_SECONDS = 0.04
 _IP_PKTINFO = 8
 """Linux's value. The `socket` module has it only from Python 3.12."""
 
@@ -30,6 +33,7 @@ class UdpListener:
             udp_socket.setsockopt(socket.IPPROTO_IP, _IP_PKTINFO, 1)
         else:  # it covers IPv4 peers too, as mapped addresses
             udp_socket.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_RECVPKTINFO, 1)
+        self._buffer = ReceiveBuffer(MAX_BATCH_SIZE)
 
     def close(self) -> None:
         self._socket.close()
@@ -45,12 +49,19 @@ class UdpListener:
         finally:
             loop.remove_reader(self._socket.fileno())
 
+    def read_datagrams(self) -> tuple[list[bytes], Rows, Rows]:
+        """The next call overwrites the routes and hosts."""
+        return self._buffer.receive_datagrams(self._socket.fileno())
+
     async def serve_datagrams(self, receive: ReceiveBatch) -> None:
-        buffer = ReceiveBuffer(MAX_BATCH_SIZE)
+        fill_seconds = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) / _BURST_BYTES_PER_SECOND
+        pause_seconds = min(max(fill_seconds, _MIN_COLLECTION_SECONDS), _MAX_COLLECTION_SECONDS)
         while True:
-            datagrams, routes, hosts = buffer.receive_datagrams(self._socket.fileno())
+            datagrams, routes, hosts = self.read_datagrams()
             if datagrams:
                 await receive(datagrams, routes, hosts)
-                await wait_for_next_poll(_COLLECTION_SECONDS if len(datagrams) < MAX_BATCH_SIZE else 0)
+                await wait_for_next_poll(
+                    pause_seconds if len(datagrams) < MAX_BATCH_SIZE else 0, _MAX_EXTENSION_SECONDS
+                )
             else:
                 await self._wait_until_readable()
