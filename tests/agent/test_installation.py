@@ -55,7 +55,8 @@ def test_distribution_runs_with_only_numpy_and_pynacl(tmp_path, identity):
         "stdout": subprocess.PIPE,
     }
     subprocess.run([sys.executable, "-S", "-c", f"import {modules}"], **options)
-    result = subprocess.run([sys.executable, "-S", footprint.__file__, "provisioning.json", "2"], **options)
+    # Nine gradients of 8 episodes include the return check's first pair.
+    result = subprocess.run([sys.executable, "-S", footprint.__file__, "provisioning.json", "8"], **options)
     assert json.loads(result.stdout)["gradient_milliseconds"] > 0
 
 

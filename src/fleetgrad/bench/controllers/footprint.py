@@ -48,8 +48,9 @@ def measure_footprint(provisioning_path: Path, episode_count: int) -> dict[str, 
     def run_episode(policy: Policy, is_first: bool) -> None:
         for step in range(_STEPS_PER_EPISODE):
             with measure_time("new_policy" if is_first and step == 0 else "action"):
-                actor.select_action(policy, rng.standard_normal(spec.observation_size))
-            actor.record_reward(rng.standard_normal())
+                action = actor.select_action(policy, rng.standard_normal(spec.observation_size))
+            # The fallback has lower rewards, so that the return check never refuses the policy.
+            actor.record_reward(rng.standard_normal() - (action is None))
 
     with (
         tempfile.TemporaryDirectory() as directory,
@@ -58,15 +59,16 @@ def measure_footprint(provisioning_path: Path, episode_count: int) -> dict[str, 
         for version in range(_GRADIENT_COUNT):
             request = GradientRequest(Policy(version, coefficients), (0,), slot_round=0)
             with measure_time("total_per_gradient"):
-                for episode in range(episode_count):
-                    run_episode(request.policy, is_first=episode == 0)
-                    if episode < episode_count - 1:
-                        actor.end_episode()
-                with measure_time("gradient"):
+                is_first, gradient = True, None
+                # The return check reserves some episodes for the fallback, in addition to `episode_count`.
+                while gradient is None:
+                    run_episode(request.policy, is_first)
+                    is_first, start_time = False, time.thread_time()
                     actor.end_episode()
                     gradient = actor.source.provide_gradient(request)
-                    assert gradient is not None and np.linalg.norm(gradient.values) > 0
-                    encode_blocks(basis, gradient.values, request.block_indexes, rng)
+                assert np.linalg.norm(gradient.values) > 0
+                encode_blocks(basis, gradient.values, request.block_indexes, rng)
+                samples["gradient_milliseconds"].append(1000 * (time.thread_time() - start_time))
     medians = {name: statistics.median(values) for name, values in samples.items()}
     return {"import_megabytes": import_megabytes, "peak_megabytes": _read_peak_megabytes(), **medians}
 
