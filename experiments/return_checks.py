@@ -110,6 +110,21 @@ def generate_held_out_cases():
     yield "harmful on 3 days a week from the start", draw_returns(-2, 0.2 - 5 * (weekdays < 3), 0.1)
 
 
+def generate_recurring_event_cases():
+    """Wrong rewards in both arms, and real events that look like them."""
+    harm, seasons = np.where(IS_LATE, -1, 1), -2 * np.sin(INDEXES / 58)
+    for probability in (0.1, 0.2):
+        for reward in (-9999, 9999):
+            returns = draw_returns(-2, harm, 0.1)
+            returns[draw_events(probability)] = reward
+            yield f"harmful, {probability:.0%} wrong rewards of {reward}", returns
+    for loss, noise in ((0.2, 0.1), (0.2, 0.01), (0.5, 0.1)):
+        for name, level in (("seasons", seasons), ("cost steps", -0.8 * (INDEXES // 50 % 2))):
+            events = draw_events(0.15)
+            returns = draw_returns(level - 10 * events, 6 * events - loss, noise)
+            yield f"good only in 15% costly events, loss {loss}, noise {noise}, {name}", returns
+
+
 def measure_check(create_check, returns):
     """The regret is the return that is lost against the better arm, over the difference of the two arms."""
     decisions = np.empty(SHAPE, bool)
@@ -139,7 +154,8 @@ def main():
     classes = [runpy.run_path(path)["ReturnCheck"] for path in sys.argv[1:]]
     factories = [*(lambda _, create=create: create() for create in classes), FixedBoundCheck, ReturnCheck]
     print("case", *sys.argv[1:], "fixed bound", "current", sep=" | ")
-    for name, returns in (*generate_tuning_cases(), *generate_held_out_cases()):
+    cases = (*generate_tuning_cases(), *generate_held_out_cases(), *generate_recurring_event_cases())
+    for name, returns in cases:
         print(name, *(measure_check(factory, returns) for factory in factories), sep=" | ", flush=True)
     print("episodes per false refusal:", measure_refusal_interval())
 

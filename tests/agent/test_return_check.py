@@ -209,6 +209,17 @@ def test_repeated_outliers_do_not_hide_a_harmful_policy(outlier, outlier_indexes
     assert sum(run_check(returns, reference_count)[-50:]) <= 11
 
 
+@pytest.mark.parametrize("outlier", [-300, -1e9])
+@pytest.mark.parametrize("period", [7, 14])
+@pytest.mark.parametrize("end_index", [100, 300])
+def test_recurring_low_outliers_do_not_hide_that_a_policy_has_become_harmful(outlier, period, end_index):
+    means = np.repeat([(-10, -7), (-10, -30)], [100, 200], axis=0)
+    returns = np.random.default_rng(7).normal(means, 1, (period, 300, 2))
+    for offset, rows in enumerate(returns):
+        rows[offset:end_index:period] = outlier
+    assert measure_policy_share(returns, 100) < 0.4
+
+
 @pytest.mark.parametrize("weekday_offset", range(7))
 def test_policy_that_harms_on_three_days_a_week_is_refused(weekday_offset):
     days = np.arange(425)

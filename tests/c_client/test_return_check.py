@@ -13,6 +13,8 @@ def test_decisions_are_those_of_the_python_agent(sanitized_directory, outlier_fr
     returns = np.vstack([returns, rng.normal(np.linspace((0, 30), (0, -30), 1500))])  # gradual harm
     cycle = np.column_stack([np.zeros(4000), np.clip(20 * np.cos(np.arange(4000) / 60), -2, 15)])
     returns = np.vstack([returns, rng.normal(cycle, 0.5)])  # repeated declines
+    steps = rng.normal(np.repeat([(0, 3), (0, -20), (0, 3)] * 4, 100, axis=0))
+    returns = np.vstack([returns, np.where(np.arange(1200)[:, None] % 7, steps, -9999)])  # wrong rewards
     returns[::97] = returns[1000:1500, 0] = returns[2000:2100, 1] = np.nan
     is_outlier = rng.random(returns.shape) < outlier_fraction
     factors = rng.choice([-1e300, -1e148, -1e6, -30, 30, 1e6, 1e148, 1e300], returns.shape)

@@ -9,12 +9,16 @@
 enum { MAX_INTERVAL = 45, MAX_REFUSED_INTERVAL = 35, SHORT_INTERVAL = 10, INTERVAL_FACTOR = 4 };
 enum { MAX_ATTEMPT_COUNT = 4, MAX_UNMEASURED_COUNT = 16 };
 enum { SCALE_LENGTH = 64, MEDIAN_RADIUS = 3, LEVEL_LENGTH = 9, DROP_LENGTH = 2 };
+enum { LASTING_DROP_LENGTH = 4, FALLBACK_LENGTH = 128 };
 
 #define THRESHOLD 100.0
 #define MIN_CLEAR_PAYOFF 0.9
 #define MAX_MARGINAL_EVIDENCE 1.25
 #define MIN_DROP 1.25
 #define MIN_SINGLE_DROP 3.0
+#define MIN_LASTING_DROP 12.0
+#define MAX_LASTING_DROP 1.5
+#define SCALES_PER_LASTING_DROP 3.0
 #define STANDARD_ERROR_COUNT 2.0
 #define MAX_RETURN 1e150
 #define MIN_SCALE 1e-150
@@ -62,6 +66,28 @@ static bool extend_history(fg_return_check *check, double episode_return, bool i
     return true;
 }
 
+static double measure_fallback_drop(const fg_return_check *check) {
+    double max_return = -MAX_RETURN, last_return = -MAX_RETURN;
+    size_t end = check->history_count;
+    for (size_t index = end > FALLBACK_LENGTH ? end - FALLBACK_LENGTH : 0; index < end; index++) {
+        if (check->is_policy[index]) continue;
+        last_return = check->returns[index];
+        max_return = get_max(max_return, last_return);
+    }
+    return max_return - last_return;
+}
+
+static double measure_lasting_drop(const fg_return_check *check) {
+    double earlier_returns[SCALE_LENGTH], max_return = -MAX_RETURN;
+    size_t count = 0, latest_count = 0, end = check->history_count;
+    for (size_t index = end; index > 0 && end - index < SCALE_LENGTH; index--) {
+        if (!check->is_policy[index - 1]) continue;
+        if (latest_count++ < LASTING_DROP_LENGTH) max_return = get_max(max_return, check->returns[index - 1]);
+        else insert_sorted(earlier_returns, count++, check->returns[index - 1]);
+    }
+    return count < LEVEL_LENGTH ? 0 : earlier_returns[(count - 1) / 2] - max_return - measure_fallback_drop(check);
+}
+
 static double estimate_scale(const fg_return_check *check) {
     double changes[SCALE_LENGTH], previous[2] = {(double)NAN, (double)NAN};
     size_t count = 0, end = check->history_count;
@@ -71,7 +97,11 @@ static double estimate_scale(const fg_return_check *check) {
         previous[check->is_policy[index]] = check->returns[index];
     }
     size_t omitted_count = count / 8 > 3 ? count / 8 : select_minimum(count / 2, 3);
-    return count ? get_max(changes[count - 1 - omitted_count], MIN_SCALE) : MIN_SCALE;
+    if (count == 0) return MIN_SCALE;
+    double scale = changes[count - 1 - omitted_count], drop = measure_lasting_drop(check);
+    if (MIN_LASTING_DROP * changes[count / 4] < drop && drop < MAX_LASTING_DROP * scale)
+        scale = drop / SCALES_PER_LASTING_DROP;
+    return get_max(scale, MIN_SCALE);
 }
 
 static double subtract_running_median(const double *values, size_t count, size_t index) {

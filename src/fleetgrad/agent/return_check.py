@@ -36,6 +36,10 @@ _LEVEL_LENGTH, _DROP_LENGTH, _MIN_DROP = 9, 2, 1.25
 """A drop is `_DROP_LENGTH` returns that are `_MIN_DROP` scales below the median of `_LEVEL_LENGTH` others."""
 _MIN_SINGLE_DROP = 3.0
 """One return that is this many scales below the whole history is a drop too."""
+_LASTING_DROP_LENGTH, _FALLBACK_LENGTH, _SCALES_PER_LASTING_DROP = 4, 128, 3.0
+_MIN_LASTING_DROP, _MAX_LASTING_DROP = 12.0, 1.5
+"""In lower quartiles of the changes, and in scales. A drop between them shows that frequent outliers have
+raised the scale, which would hide the harm. With normal noise, no drop is between them."""
 _STANDARD_ERROR_COUNT = 2.0
 """With 2, up to four outliers of any size are not significant."""
 _MAX_ATTEMPT_COUNT = 4
@@ -175,7 +179,10 @@ class ReturnCheck:
         return is_complete
 
     def _estimate_scale(self) -> float:
-        """Return the 7/8 quantile of the recent changes between consecutive returns of the same arm."""
+        """Return the 7/8 quantile of the recent changes between consecutive returns of the same arm.
+
+        If that hides a lasting drop of the policy's returns, return a fraction of the drop instead.
+        """
         changes, previous = [], dict[bool, float]()
         for value, is_policy in self.history[-_SCALE_LENGTH:]:
             if is_policy in previous:
@@ -183,7 +190,23 @@ class ReturnCheck:
             previous[is_policy] = value
         # One outlier and one step of the level give three large changes, however short the history is.
         omitted_count = max(len(changes) // 8, min(len(changes) // 2, 3))
-        return max(sorted(changes)[-1 - omitted_count] if changes else 0.0, _MIN_SCALE)
+        changes = sorted(changes) or [0.0]
+        scale, drop = changes[-1 - omitted_count], self._measure_lasting_drop()
+        if _MIN_LASTING_DROP * changes[len(changes) // 4] < drop < _MAX_LASTING_DROP * scale:
+            scale = drop / _SCALES_PER_LASTING_DROP
+        return max(scale, _MIN_SCALE)
+
+    def _measure_lasting_drop(self) -> float:
+        """Return how far all of the policy's latest returns are below the median of its earlier ones.
+
+        The fallback's drop from its highest recent return is subtracted, since a season lowers both arms.
+        """
+        returns = [value for value, is_policy in self.history[-_SCALE_LENGTH:] if is_policy]
+        if len(returns) < _LEVEL_LENGTH + _LASTING_DROP_LENGTH:
+            return 0.0
+        drop = statistics.median_low(returns[:-_LASTING_DROP_LENGTH]) - max(returns[-_LASTING_DROP_LENGTH:])
+        others = [value for value, is_policy in self.history[-_FALLBACK_LENGTH:] if not is_policy] or [0.0]
+        return drop - (max(others) - others[-1])
 
     def _estimate_margin(self) -> float:
         """Return the policy's advantage per episode in rare events, which clipping removes from the score.
