@@ -38,3 +38,20 @@ cannot pass together with them:
 | `test_budget_holds_through_restarts_on_a_full_disk`, budget 30,000 | Boots of 600 s use a quarter of it | Boots of 1,800 s use a twentieth |
 | `test_short_sessions_resume_after_an_outage` | Budget 30,000 | The default budget. At 30,000, 50 unanswered sessions of 10 s fill the meter until uptime ages it |
 | `test_blocked_handler_hides_no_stop_and_no_rollback` | Every file write fails | Those of the state directory fail |
+
+## A disk that recovers (recorded-18a)
+
+An agent downloaded for an hour on a full disk, and was restarted after the disk had recovered. The new process read a meter without that traffic.
+The bucket's document in the runtime directory now lists the unsaved bytes, and the first process that can save adds them to its meter.
+
+| Highest hour, with a budget of 300,000 | Before | After |
+|---|---|---|
+| The process restarts | 397,938 | 280,706 |
+| The device reboots | 397,938 | 397,938 |
+
+After a reboot, the device's state is the same as if it had been switched off since the disk failed. So a rule for this case applies after every power cut.
+
+| Option | Why not |
+|---|---|
+| Assume the bucket's whole traffic before each boot | Every boot would start with 24% of the budget, and a 600 s link would lose its download in one round trip |
+| Take a `REPLAYED` refusal as evidence | A new process picks a random replica, and only the earlier one knows the counter |

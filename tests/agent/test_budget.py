@@ -233,6 +233,24 @@ def test_budget_holds_if_the_disk_fails_during_a_download(
     assert device.compute_max_hourly_bytes() <= 60_000
 
 
+@pytest.mark.parametrize("delay_seconds", [0.5, 600])
+@pytest.mark.parametrize("uptimes", [[HOUR], [1800, 1800, 10], [3000, 10, 600]], ids=str)
+def test_budget_holds_if_a_full_disk_recovers_at_a_restart_of_the_process(uptimes, delay_seconds):
+    world = World()
+    world.change_blocks(200)
+    device = Controller(world, delay_seconds=delay_seconds, store=FailingStore(), byte_budget=60_000)
+    device.store.error_number = errno.ENOSPC
+    for uptime_seconds in uptimes:
+        world.run_for(uptime_seconds)
+        device.restart_process()
+    device.store.error_number, recovery_time = 0, world.now
+    world.run_for(20)
+    device.restart_process()
+    world.run_for(2 * HOUR)
+    assert device.compute_max_hourly_bytes() <= 60_000
+    assert device.sum_bytes(recovery_time) > 30_000
+
+
 def test_time_since_the_boot_lets_an_agent_on_a_full_disk_fetch_at_once_but_only_once():
     identity, store, boot_store = Controller(World()).identity, FailingStore(), FailingStore()
     store.error_number = errno.ENOSPC

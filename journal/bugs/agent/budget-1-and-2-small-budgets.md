@@ -11,3 +11,9 @@ No fix has been tried. The review also found these, which remain:
 - `run_sessions` counts a poll's reply as reaching the cluster, where it required a fetch's.
 - The acknowledgement's test allows the token in later polls, where it required exactly one request.
 - The takeover test requires an alert on one seed. It does not check the devices' refusal, and the expected failure that it replaced had eight seeds.
+
+## Why they stay
+
+Neither loses data or gives a wrong answer. budget-1 follows from the budget itself. While no replica answers, only the wall clock tells 50 sessions in 50 hours from 50 in 500 s.
+An agent that believes it exceeds the budget when the clock jumps (client-1a), and one that does not must stop sending. budget-2 is the price of a stop within 300 s:
+fewer polls would end it, and delay stops.

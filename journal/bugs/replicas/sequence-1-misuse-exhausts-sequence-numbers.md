@@ -13,6 +13,7 @@ Release 0.7.0 kept every number, so the same misuse needed 2^32 submissions.
 |---|---|
 | 1,024 ranges | The misuse needs 11,000 submissions, but 2,000,000 hostile devices could make each replica rewrite 18 GB in every partition |
 | Forget the ranges when the key is replaced | One (device, number) could then be in two versions, which the promise forbids |
+| Close other gaps than the smallest | Each repetition doubles the gaps, of which any rule keeps 63. Keeping the largest leaves the most numbers |
 | An epoch in each submission's ID | It is the real fix, but changes the wire format and the promise's ID |
 
 Test: `tests/known_issues/test_sequence_numbers.py`.

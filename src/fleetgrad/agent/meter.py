@@ -38,8 +38,12 @@ class ByteMeter:
 
     def record_bytes(self, byte_count: int, time: float) -> None:
         self.process_bytes += byte_count
+        self.record_earlier_bytes(byte_count, time)
+
+    def record_earlier_bytes(self, byte_count: int, time: float) -> None:
+        """Count bytes in the budget, but not in `process_bytes`."""
         if self.aged_meter:
-            self.aged_meter.record_bytes(byte_count, time)
+            self.aged_meter.record_earlier_bytes(byte_count, time)
         end_time = math.ceil(time / _BUCKET_SECONDS) * _BUCKET_SECONDS
         self._buckets[end_time] = self._buckets.get(end_time, 0) + byte_count
 

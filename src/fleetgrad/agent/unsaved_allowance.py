@@ -2,7 +2,8 @@
 
 Invariant: a token bucket, which is empty at each boot, limits the bytes that the saved meter lacks. Its
 capacity and its refill in an hour and a round trip add up to the budget that the saved meter leaves. So the
-budget holds however often the device restarts. See journal/decisions/budget-across-restarts.md.
+budget holds however often the device restarts. If the disk recovers within a boot, the meter gets those
+bytes. See journal/decisions/budget-across-restarts.md.
 """
 
 import math
@@ -41,6 +42,13 @@ class UnsavedAllowance:
         self._max_bytes = 0.0
         """The limit on the meter's `process_bytes` and `reserved_bytes` together."""
         self._update_time, self._budget_share = 0.0, 0.0
+        document = (boot_store and boot_store.read("allowance")) or {}
+        self._earlier_bytes: list[tuple[float, int]] = document.get("unsaved_bytes", [])
+        """(time, count) of the earlier processes of this boot, until `meter` has them."""
+        self._unsaved_bytes = list(self._earlier_bytes)
+        """The same for every process of this boot, until the saved meter has them."""
+        self._listed_bytes = 0
+        """The meter's `process_bytes` that are saved or in `_unsaved_bytes`."""
 
     def get_spare_bytes(self, now: float) -> float:
         if not self.is_active:
@@ -58,9 +66,21 @@ class UnsavedAllowance:
 
     def record_save(self, is_saved: bool, now: float) -> None:
         """Call it after each attempt to save the meter."""
+        new_bytes, self._listed_bytes = (
+            self._meter.process_bytes - self._listed_bytes,
+            self._meter.process_bytes,
+        )
         if is_saved:
             self.is_active, self._saved_bytes = False, self._meter.process_bytes
+            if self._unsaved_bytes and not self._earlier_bytes:
+                self._unsaved_bytes = []
+                self._write_bucket(0, now)
+            while self._earlier_bytes:
+                time, byte_count = self._earlier_bytes.pop()
+                self._meter.record_earlier_bytes(byte_count, time)
             return
+        self._unsaved_bytes = [item for item in self._unsaved_bytes if item[0] >= now - HOUR_SECONDS]
+        self._unsaved_bytes += [(now, new_bytes)] if new_bytes else []
         if not self.is_active:
             self.is_active, self._update_time = True, now
             has_saved = self._saved_bytes is not None
@@ -80,8 +100,14 @@ class UnsavedAllowance:
     def _write_bucket(self, spare_bytes: float, now: float) -> bool:
         if self._boot_store is None:
             return False
+        reservations = [(now + MAX_ROUND_TRIP_SECONDS, self._meter.reserved_bytes)] * self.is_active
+        document = {
+            "time": now,
+            "spare_bytes": spare_bytes,
+            "unsaved_bytes": self._unsaved_bytes + reservations,
+        }
         try:
-            self._boot_store.write("allowance", {"time": now, "spare_bytes": spare_bytes})
+            self._boot_store.write("allowance", document)
         except OSError:
             return False
         return True
