@@ -9,6 +9,7 @@ import time
 from pathlib import Path
 from typing import Any, Protocol
 
+from fleetgrad.durability import sync_path
 from fleetgrad.errors import FleetgradError
 
 STATE_FORMAT_VERSION = 1
@@ -42,20 +43,12 @@ def write_private_file(path: Path, data: bytes) -> None:
     except OSError:
         _delete_regular_file(temporary_path)  # a partial file would keep the disk full
         raise
-    _sync_directory(path.parent)
+    sync_path(path.parent)
 
 
 def _delete_regular_file(path: Path) -> None:
     if path.is_file():
         path.unlink(missing_ok=True)
-
-
-def _sync_directory(directory: Path) -> None:
-    directory_descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(directory_descriptor)
-    finally:
-        os.close(directory_descriptor)
 
 
 def _compute_checksum(data: bytes) -> bytes:
@@ -73,7 +66,7 @@ class FileStore:
     def write(self, name: str, document: Document) -> None:
         if not document:
             (self._directory / name).unlink(missing_ok=True)
-            _sync_directory(self._directory)
+            sync_path(self._directory)
             return
         data = json.dumps([STATE_FORMAT_VERSION, document], separators=(",", ":")).encode()
         write_private_file(self._directory / name, _compute_checksum(data) + data)
