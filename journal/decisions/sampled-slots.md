@@ -67,7 +67,7 @@ One device alone takes 30 µs in a sampled fleet, and 11 µs in an unsampled one
 - Under overload, a sampled round commits while about 55% of its cohort delivers, and not at all below that: the adversaries may be those that got through.
   `Scheduler.expects_submissions` tells a gateway whom to serve first, but only its limit on held submissions uses that so far.
 - `bench ingest` on three cores, which its generators shared, took 3,888 of 5,000 submissions a second without a pause. At 15,000 it had no result after 100 s, so goodput under overload is not shown.
-- The C client does not wait for slots, so few of its submissions count in a sampled fleet.
+- The C client does not wait for slots. `fetch` prints `slot_seconds` instead: a gradient that waited hours for its slot would be stale, so the firmware must time the gradient itself.
 
 ## The rules and measurements of 0.8.0
 

@@ -106,10 +106,10 @@ class CStateMachine:
         print(round(1000 * now), name, datagram.hex(), file=self._process.stdin, flush=True)
         words = self._process.stdout.readline().split()
         self.events, self.lease_seconds, self.version, timer, self.outcome_code = map(int, words[:5])
-        self.timer_time = timer / 1000
+        self.timer_time, self.slot_time = timer / 1000, int(words[5]) / 1000
         requests = [
             (OPERATION_NAMES[int(name)], int(index), text)
-            for name, index, text in (w.split(":") for w in words[5:])
+            for name, index, text in (w.split(":") for w in words[6:])
         ]
         self.replica_indexes = {name: index for name, index, _ in requests}
         return {name: bytes.fromhex(text) for name, _, text in requests}

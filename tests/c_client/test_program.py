@@ -13,6 +13,7 @@ from tests.agent.test_settings import PROVISIONED, update_job
 from tests.c_client.harness import (
     ROLLBACK_LINE,
     STOP_LINE,
+    TIMEOUT_SECONDS,
     CDevice,
     ScriptedGateway,
     commit_command,
@@ -242,3 +243,9 @@ def test_submit_that_waits_for_its_gradient_does_not_block_a_fetch(device, tmp_p
     device.start_command("submit", "--gradient", path, "--base-version", "1")
     with open(path, "wb"):
         assert fetch_policy(device)["may_act"]
+
+
+def test_fetch_prints_the_seconds_until_the_next_slot(new_device):
+    world = World(SMALL_SPEC, round_seconds=300, min_window_rounds=1)
+    new_device.world, new_device.gateway = world, ScriptedGateway(world)
+    assert 300 - TIMEOUT_SECONDS <= fetch_policy(new_device)["slot_seconds"] <= 300

@@ -11,12 +11,15 @@ import pytest
 from fleetgrad.agent.controller import Agent
 from fleetgrad.agent.identity import write_identity
 from fleetgrad.coordinator.entries import Revocation
+from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import create_rollout
+from fleetgrad.coordinator.stops import PolicyGroup
 from fleetgrad.protocol.codec import decode_reply, decode_request, encode_request
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import LEASE_SECONDS, Fetch, OutcomeCode, RefusalReason, Submission
 from tests.agent.harness import HOUR, SMALL_SPEC, MemoryStore, World, refuse_sections
+from tests.agent.test_stable_sync import create_world, promote_version
 from tests.c_client.harness import (
     EVENT_STOP,
     KEYS,
@@ -262,3 +265,41 @@ def test_machine_follows_and_trains_through_loss_reordering_and_rollbacks(start_
         world.run_for(1)
     assert machine.lease_seconds and machine.version >= world.version - 5
     assert applied_count >= 25
+
+
+def serve_operation(machine, world, name):
+    """Run an operation on a link without delay, until no request is due."""
+    machine.handle_event(world.now, name)
+    while machine.timer_time <= world.now:
+        for datagram in machine.handle_event(world.now, "timer").values():
+            world.deliver_request(0, datagram, "host", (replies := []).extend)
+            for reply in replies:
+                machine.receive_datagram(world.now, reply)
+
+
+def test_submission_before_slot_time_counts_in_a_sampled_fleet(start_machine):
+    world = World(SMALL_SPEC, log_format=2, min_active_agents=100_000)
+    gateway, machine, margin_seconds = ScriptedGateway(world), start_machine(world), 35
+    submission_count = 0
+    while submission_count < 3:
+        serve_operation(machine, world, "probe")
+        if (slot_seconds := machine.slot_time - world.now) > 2 * margin_seconds:
+            world.run_for(slot_seconds - margin_seconds)
+        else:
+            serve_operation(machine, world, "gradient")
+            assert gateway.count_pending_submissions() == 1
+            world.run_for(slot_seconds + 1)
+            submission_count += 1
+        assert world.now < 24 * HOUR
+    tables = [decode_manifest_table(body.manifest) for body in world.archive.iterate_rounds(0)]
+    assert sum((table["agent_index"] == 2).sum() for table in tables) == 3
+    assert world.now > 3 * 8 * world.config.round_seconds
+
+
+def test_device_acts_on_the_newest_version_after_a_promotion_and_counts_as_unsupported(start_machine):
+    world = create_world()
+    gateway, machine = ScriptedGateway(world), start_machine(world)
+    stable_version = promote_version(world, 5)
+    serve_operation(machine, world, "fetch")
+    assert machine.lease_seconds and machine.version == world.version > stable_version
+    assert {c.policy_group for c in gateway.contacts if c.has_report} == {PolicyGroup.UNSUPPORTED}

@@ -1,6 +1,6 @@
 /* Drives the state machine. The arguments are a provisioning file and fetch_interval_seconds. Each input line
- * is `NOW EVENT [HEX]`. Each output line has the event bits, the permission, the timer and the outcome's
- * code, then `OPERATION:REPLICA:HEX` for each request that a `timer` event sent. */
+ * is `NOW EVENT [HEX]`. Each output line has the event bits, the permission, the timer, the outcome's
+ * code and slot_time, then `OPERATION:REPLICA:HEX` for each request that a `timer` event sent. */
 #include "check.h"
 #include "fleetgrad_client.h"
 #include "provisioning.h"
@@ -73,8 +73,8 @@ int main(int argument_count, char **arguments) {
         while (strcmp(name, "timer") == 0 && fg_client_handle_timer(&client, now, &transmissions[count]))
             CHECK(++count <= FG_OPERATION_COUNT);
         fg_permission permission = fg_client_get_permission(&client, now);
-        printf("%u %" PRIu32 " %" PRIu64 " %" PRId64 " %d", events, permission.lease_seconds,
-               permission.version, fg_client_get_timer(&client), client.state.outcome.code);
+        printf("%u %" PRIu32 " %" PRIu64 " %" PRId64 " %d %" PRId64, events, permission.lease_seconds,
+               permission.version, fg_client_get_timer(&client), client.state.outcome.code, client.slot_time);
         for (const fg_transmission *sent = transmissions; sent < transmissions + count; sent++)
             printf(" %d:%zu:%s", sent->operation, sent->replica_index,
                    sodium_bin2hex(hexadecimal, sizeof hexadecimal, sent->datagram, sent->size));

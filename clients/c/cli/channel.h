@@ -41,6 +41,7 @@ typedef struct {
 
 typedef struct {
     uint64_t version;
+    int64_t slot_time; /* On the monotonic clock. */
     uint16_t part_count;
     bool has_lease;
     fg_settings settings;

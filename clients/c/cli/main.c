@@ -132,6 +132,8 @@ static void print_policy(const fg_model *model, const policy_message *policy, co
     printf(", \"is_rolled_back\": %s", status->is_rolled_back ? "true" : "false");
     printf(", \"may_act\": %s", lease_seconds ? "true" : "false");
     printf(", \"lease_seconds\": %" PRIu32, lease_seconds);
+    int64_t slot_milliseconds = policy->slot_time - get_monotonic_milliseconds();
+    printf(", \"slot_seconds\": %" PRId64, slot_milliseconds > 0 ? slot_milliseconds / 1000 : 0);
     print_settings(&policy->settings);
     size_t value_count = !action ? 0 : model->spec.is_discrete ? 1 : model->spec.action_size;
     for (size_t index = 0; index < value_count; index++)

@@ -289,7 +289,7 @@ static bool check_operation(client_service *service, command_connection *connect
 
 static void queue_policy(client_service *service) {
     fg_client *client = &service->client;
-    policy_message policy = {client->state.policy_version, client->part_count,
+    policy_message policy = {client->state.policy_version, client->slot_time, client->part_count,
                              get_permission(service).lease_seconds > 0, client->state.settings};
     queue_array_message(&service->fetch_connection->channel, MESSAGE_POLICY, &policy, sizeof policy,
                         service->store.policy->coefficients,

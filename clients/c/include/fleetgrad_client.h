@@ -142,11 +142,12 @@ typedef struct {
     unsigned reply_mask; /* One bit for each kind of reply that has arrived. */
 } fg_sent_request;
 
-/* The caller may read the first three members. The others are private. */
+/* The caller may read the first four members. The others are private. */
 typedef struct {
     fg_client_state state;
     fg_probe probe;
     uint16_t part_count; /* Of the largest update since the fetch started. */
+    int64_t slot_time;   /* The last time to send a submission for the next slot that a reply listed. */
 
     fg_client_config config;
     fg_keys keys; /* Of the newest server key. */

@@ -82,10 +82,22 @@ void fg_client_confirm_stop(fg_client *client, int64_t now) {
     token->size = 0;
 }
 
+/* A submission is assumed to take as long to arrive as the request that was sent at `send_time`. */
+static int64_t find_slot_time(const fg_schedule *schedule, int64_t send_time, int64_t now) {
+    int64_t slot_time = INT64_MIN;
+    for (size_t index = 0; index < schedule->slot_count && slot_time <= now; index++) {
+        int64_t round_count = (int64_t)(fg_get_slot_round(schedule, index) - schedule->round_index);
+        slot_time = send_time + schedule->remaining_milliseconds + round_count * schedule->round_milliseconds;
+    }
+    return slot_time;
+}
+
 /* Advances the operation that sent the request. Returns FG_EVENT_POLICY or 0. */
 static unsigned handle_served_reply(fg_client *client, const fg_sent_request *sent, const fg_reply *reply,
                                     int64_t now) {
     fg_exchange *exchange = fg_find_exchange(client, sent);
+    if (!reply->is_poll)
+        client->slot_time = find_slot_time(&reply->schedule, sent->send_time, now);
     if (exchange)
         exchange->progress = (fg_progress){.phase = FG_PHASE_RUNNING, .has_reply = true};
     if (sent->operation == FG_OPERATION_FETCH && reply->has_part)
