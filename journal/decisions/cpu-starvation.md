@@ -86,3 +86,14 @@ The runs were not alternated, and the other load varied. The parts were not meas
 **Cost.** While a replica is starved, its requests wait up to 0.2 s longer, and its takeover from a dead leader up to 4 s longer. A stuck step is noticed after 60 s instead of 30.
 
 **Test.** `tests/server/test_pacing.py`, and the fault itself, unchanged.
+
+### What forcing that state found
+
+A busy CI machine can start the state in any test, so the 298 tests with live clusters ran once with it forced on, nine at a time on eight cores of the same machine.
+
+- **A notification can precede its write.** The leader's log often had "the archive has not reached" twice in a row, which is one extended poll of the archiver. By reading, etcd notifies
+  its watchers before it ends the transaction, so a preempted etcd serves the archiver's read from the previous revision. Without pacing, such an entry was 0.25 s late and nothing logged it.
+  A notification without a new entry is now followed by reads after 0.02 s, 0.04 s and so on. None of the next 464 rounds had the warning.
+- **One late probe decided a replica's state.** `cluster status`, `cluster up` and the checks of `cluster add` gave each process 0.5 s, including a TLS handshake. A host that accepts
+  connections now gets 1.5 s. The cost is that a status takes that long while a process is stopped by a signal.
+- **An idle gateway read the archive once a second,** longer than the count of a stop waits for it. That interval now has the bound of the request path.

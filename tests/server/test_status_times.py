@@ -61,3 +61,23 @@ def test_remote_replica_serves_and_a_short_election_timeout_is_named(
         status.StatusCollector(config, None, None, None, follower)._fetch_replica_status(replica, 1)
     )
     assert (result.state, "set at least 1500" in result.detail) == ("serving", has_warning)
+
+
+@pytest.mark.parametrize(
+    ("round_trip_seconds", "expected_state"), [(0.001, "serving"), (None, "unreachable")]
+)
+def test_busy_gateway_is_awaited_only_on_a_host_that_accepts_connections(
+    monkeypatch, round_trip_seconds, expected_state
+):
+    async def fetch_document(session, url, schema, timeout_seconds):
+        has_answer = schema is status.GatewayStatus and timeout_seconds > 1.0
+        return SimpleNamespace(refusal_reason="", pending_agent_count=0) if has_answer else None
+
+    monkeypatch.setattr(status, "fetch_document", fetch_document)
+    monkeypatch.setattr(status, "measure_round_trip_seconds", lambda *_: asyncio.sleep(0, round_trip_seconds))
+    config = SimpleNamespace(name="near", election_timeout_ms=500, get_phase=lambda _: "active")
+    config.apply_membership = lambda _: config
+    follower = SimpleNamespace(state=SimpleNamespace(membership=None))
+    replica = SimpleNamespace(name="busy", host="", supervisor_port=1, gateway_ports=[2], format_url=str)
+    collector = status.StatusCollector(config, None, None, None, follower)
+    assert asyncio.run(collector._fetch_replica_status(replica, 1)).state == expected_state

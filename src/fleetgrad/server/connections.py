@@ -23,6 +23,8 @@ from fleetgrad.storage.late_responses import wait_for_response
 
 Document = TypeVar("Document")
 
+BUSY_PROCESS_TIMEOUT_SECONDS = 1.5
+"""For a probe whose failure an operator would see. It covers a TLS handshake on a loaded machine."""
 _MAX_REQUEST_BYTES = 1 << 20
 
 

@@ -13,6 +13,7 @@ from fleetgrad.server.archiver.client import (
     UploadStatus,
     create_peer_clients,
 )
+from fleetgrad.server.connections import BUSY_PROCESS_TIMEOUT_SECONDS
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.repository_contact import RepositoryContact
 
@@ -50,7 +51,11 @@ class RepositoryMonitor:
 
     async def collect_status(self) -> RepositoryStatus:
         state = self._follower.state
-        uploads = await asyncio.gather(*(archiver.fetch_upload_status() for archiver in self._archivers))
+        local_archiver, *peers = self._archivers
+        uploads = await asyncio.gather(
+            local_archiver.fetch_upload_status(BUSY_PROCESS_TIMEOUT_SECONDS),
+            *(peer.fetch_upload_status() for peer in peers),
+        )
         return summarize_uploads(state, list(filter(None, uploads)), self._contact.read_age_seconds(state))
 
     async def _wait_for_upload(self, archiver: ArchiverClient, index: int, change_index: int) -> bool:

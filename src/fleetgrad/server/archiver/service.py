@@ -44,6 +44,7 @@ _BATCH_ENTRY_COUNT = 64
 _BATCH_BYTES = 2 * MAX_ENTRY_BYTES
 """Bounds a response to a peer, which must arrive within the peer's timeout on a slow link."""
 _POLL_SECONDS = 0.25
+_EARLY_NOTIFICATION_SECONDS = 0.02
 _MIN_RETRY_SECONDS = 1.0
 _MAX_RETRY_SECONDS = 30.0
 _SLOW_ACCESS_SECONDS = 60.0
@@ -159,7 +160,9 @@ class Archiver:
 
     async def follow_log(self) -> NoReturn:
         """Apply committed entries forever. Raises `DamagedArchiveError`."""
+        retry_seconds = math.inf
         while self._damage is None or self.status.is_damaged:
+            is_notified, head_index = self._head_changed.is_set(), self.status.head_index
             self._head_changed.clear()
             try:
                 await self._catch_up()
@@ -179,9 +182,13 @@ class Archiver:
                     f"cannot write the archive at head_index={self.status.head_index}: {error}"
                 )
                 await asyncio.sleep(_MIN_RETRY_SECONDS)
+            if self.status.head_index > head_index:
+                retry_seconds = math.inf
+            else:  # On a busy machine, etcd's notification of a write can precede the write's visibility.
+                retry_seconds = _EARLY_NOTIFICATION_SECONDS if is_notified else 2 * retry_seconds
             with contextlib.suppress(TimeoutError):
                 # Python 3.11's `wait_for` can lose a cancellation.
-                async with asyncio.timeout(extend_if_starved(_POLL_SECONDS)):
+                async with asyncio.timeout(min(retry_seconds, extend_if_starved(_POLL_SECONDS))):
                     await self._head_changed.wait()
         raise self._damage
 

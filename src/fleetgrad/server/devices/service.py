@@ -144,7 +144,7 @@ class DeviceService:
             incomplete_names = set(table.list_incomplete_workers(max(min_index, self._change_index)))
             if not incomplete_names & worker_names or time.monotonic() > deadline:
                 break
-            await wait_for_next_poll(_WORKER_POLL_SECONDS)
+            await asyncio.sleep(_WORKER_POLL_SECONDS)
         if name in map(
             get_replica_name, incomplete_names - worker_names
         ):  # the configuration had more workers

@@ -131,7 +131,7 @@ class GatewayService:
             is_due = (
                 self._gateway.has_waiting_exchanges and time.monotonic() > close_time - _CLOSE_ERROR_SECONDS
             )
-            await wait_for_next_poll(POLL_SECONDS if is_due else idle_seconds)
+            await wait_for_next_poll(POLL_SECONDS if is_due else idle_seconds, MAX_REQUEST_DELAY_SECONDS)
 
     async def _answer_due_exchanges(self) -> None:
         """A large round's acknowledgements take long enough to make the learner's next pull time out."""

@@ -16,7 +16,11 @@ from fleetgrad.server.admin.queries.device_queries import count_devices
 from fleetgrad.server.admin.queries.reader import ArchiveReader
 from fleetgrad.server.admin.repository import RepositoryMonitor
 from fleetgrad.server.archiver.client import ArchiverClient
-from fleetgrad.server.connections import create_local_etcd_client, fetch_document
+from fleetgrad.server.connections import (
+    BUSY_PROCESS_TIMEOUT_SECONDS,
+    create_local_etcd_client,
+    fetch_document,
+)
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.peer_api import STATUS_PATH, GatewayStatus
 from fleetgrad.server.learner.election import read_leader_name
@@ -25,6 +29,7 @@ from fleetgrad.server.supervisor.reports import REPORT_PATH, ReplicaReport, Repl
 from fleetgrad.storage.commit_log import EtcdError
 
 PROBE_TIMEOUT_SECONDS = 0.5
+"""For a host that accepts no connection. Its kernel answers those, however busy its processes are."""
 _ROUND_TRIPS_PER_PROBE = 4
 """TCP, TLS and the request take one each."""
 _ENTRIES_TIMEOUT_SECONDS = 10.0
@@ -64,9 +69,10 @@ class StatusCollector:
         return self.round_trip_seconds.get(replica.name)
 
     def _get_timeout_seconds(self, replica: ReplicaEndpoints) -> float:
-        return PROBE_TIMEOUT_SECONDS + _ROUND_TRIPS_PER_PROBE * (
-            self.round_trip_seconds.get(replica.name) or 0
-        )
+        is_local = replica.name == self._config.name
+        if (round_trip_seconds := 0.0 if is_local else self.round_trip_seconds.get(replica.name)) is None:
+            return PROBE_TIMEOUT_SECONDS
+        return BUSY_PROCESS_TIMEOUT_SECONDS + _ROUND_TRIPS_PER_PROBE * round_trip_seconds
 
     @property
     def _config(self) -> ReplicaConfig:
