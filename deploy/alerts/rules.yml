@@ -117,7 +117,7 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations:
-          summary: A majority of the fleet overrules the learner's simulator.
+          summary: The fleet overrules the learner's simulator.
           runbook: docs/runbook.md#fleetgradsimulatoroverruled
 
       - alert: FleetgradFleetNotCovered

@@ -17,18 +17,11 @@ def simulate(name, *overrides):
     return simulate_scenario(load_scenario(DIRECTORY / f"{name}.toml", overrides), 1).report
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-1: the simulator outvotes two fifths")
-def test_two_fifths_of_an_honest_fleet_keep_the_return_of_a_constant_action():
-    report = simulate("reversed_mixer", "hours=0.2", "environment.options.reversed_share=0.4")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-1: the simulator outvotes a quarter")
+def test_a_quarter_of_an_honest_fleet_keeps_the_return_of_a_constant_action():
+    report = simulate("reversed_mixer", "hours=0.1", "environment.options.reversed_share=0.25")
     (group,) = (group for group in report.groups if group.group == "reverse_acting")
     assert group.final_return > group.thermostat_return - 1
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-2: a fifth starts a correction")
-def test_a_fifth_cannot_overrule_a_simulator_that_only_lacks_noise():
-    options = "fleet.attack_options.dissent_shift=3"
-    report = simulate("volatile_mixer", "hours=0.25", "fleet.attack=veto", options)
-    assert report.mean_diagnostics["simulator_correction"] < 0.1
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-5: a fifth lowers the median dissent")

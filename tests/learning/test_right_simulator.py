@@ -5,7 +5,9 @@ import numpy as np
 import pytest
 
 from fleetgrad.config.scenario import load_scenario
+from fleetgrad.learning.defence.majority import update_correction
 from fleetgrad.simulation.runner import simulate_scenario
+from tests.learning.test_inventory_margin import SCENARIO_DIRECTORY
 
 
 class BoatEnvironment(gymnasium.Env):
@@ -28,8 +30,7 @@ class BoatEnvironment(gymnasium.Env):
         return observation, -abs(self._position) - 0.1 * thrust**2, False, False, {}
 
 
-@pytest.mark.slow
-def test_encoding_noise_starts_no_correction():
+def simulate_boats(hours):
     overrides = [
         f"environment.name={__name__}:BoatEnvironment",
         "environment.horizon=20",
@@ -38,8 +39,34 @@ def test_encoding_noise_starts_no_correction():
         "learning.episodes_per_gradient=16",
         "evaluation.episode_count=8",
         'fleet={enrolled_count=50, online_count=50, attack="none"}',
-        "hours=0.03",
+        f"hours={hours}",
     ]
-    report = simulate_scenario(load_scenario(None, overrides), 1).report
+    return simulate_scenario(load_scenario(None, overrides), 1).report
+
+
+@pytest.mark.slow
+def test_encoding_noise_starts_no_correction():
+    report = simulate_boats(hours=0.03)
     assert report.committed_versions >= 2
     assert report.mean_diagnostics["simulator_correction"] == 0
+
+
+@pytest.mark.slow
+def test_encoding_noise_sustains_no_correction(monkeypatch):
+    corrections = []
+
+    def update_full_correction(_, *arguments):
+        corrections.append(update_correction(1.0, *arguments))
+        return 0.0
+
+    monkeypatch.setattr("fleetgrad.learning.learner.update_correction", update_full_correction)
+    simulate_boats(hours=0.05)
+    assert len(corrections) >= 4
+    assert max(corrections) < 1
+
+
+@pytest.mark.slow
+def test_a_fifth_cannot_overrule_a_simulator_that_only_lacks_noise():
+    overrides = ["hours=0.25", "fleet.attack=veto", "fleet.attack_options.dissent_shift=3"]
+    scenario = load_scenario(SCENARIO_DIRECTORY / "wrong_simulator" / "volatile_mixer.toml", overrides)
+    assert simulate_scenario(scenario, 1).report.mean_diagnostics["simulator_correction"] < 0.1

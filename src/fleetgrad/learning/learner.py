@@ -18,6 +18,12 @@ from fleetgrad.learning.defence.aggregate import (
 )
 from fleetgrad.learning.defence.concentration import RULE_NAME
 from fleetgrad.learning.defence.coverage import compute_separability
+from fleetgrad.learning.defence.group_dissent import (
+    GroupDissent,
+    encode_group_dissent,
+    find_group_axis,
+    update_evidence,
+)
 from fleetgrad.learning.defence.majority import (
     PROBE_DECAY,
     REJECTION_DECAY,
@@ -95,15 +101,20 @@ class NaturalGradientLearner:
         if rows is None:
             rows = reference.metric.whiten_rows(batch.gradients)
         norms, majority = compute_row_norms(batch.gradients), reference.majority
-        scores = norms / np.float32(reference.norm_bound)
+        scores, group = norms / np.float32(reference.norm_bound), GroupDissent()
         if self._is_defended:
             ratios = norms / np.float32(reference.norm_filter.compute_bound(norms))
             result = replace(result, accepted=ratios <= 1, rule=RULE_NAME, scores=ratios)
             result = replace(result, rows=rows, simulator_rows=member_rows)
             scales = compute_unit_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
-            projections = rows @ reference.dissent_axes.T * scales[:, None]
+            correction = 0.0
+            if self._simulator.mode.moves_policy and self._config.fleet_weight:
+                group = _update_group_dissent(reference, rows, scales, batch.adversary_bound)
+                correction = (
+                    1.0 if group.is_proved else self._update_correction(reference, batch, rows, scales)
+                )
             majority = majority._replace(
-                correction=self._update_correction(reference, batch, projections),
+                correction=correction,
                 rollback_support=_update_rollback_support(reference, rows, scales),
                 rejection=max(
                     REJECTION_DECAY * majority.rejection,
@@ -135,12 +146,12 @@ class NaturalGradientLearner:
         }
         members = self._choose_members(reference, voter_rows, aggregate.weights[sample])
         state = self._advance_state(reference, aggregate, majority, members)
+        state = state._replace(group_dissent=encode_group_dissent(group))
         if members and context.is_state_extensible:
             is_kept = (scores > _MAX_ZERO_SCORE) & (rng.random(len(rows)) < aggregate.tail_weights.supported)
             sample = rng.permutation(np.flatnonzero(is_kept))[:MAX_SAMPLE_COUNT]
             unit_rows = rows[sample] * compute_unit_scales(rows[sample])[:, None]
-            base_rows = reference.get_rows_at_version(_find_median_version(batch.base_versions))
-            unit_rows -= (base_rows - member_rows[: len(base_rows)]).mean(axis=0)  # the effect of the lag
+            unit_rows -= reference.estimate_lag_effect(_find_median_version(batch.base_versions))
             calibration, calibration_diagnostics = reference.calibrator.update(unit_rows)
             state = state._replace(calibration=calibration)
             diagnostics |= calibration_diagnostics
@@ -166,9 +177,6 @@ class NaturalGradientLearner:
         fleet_step_size, step_size = self._compute_step_sizes(
             reference, kept_share * len(batch.base_versions), base_version
         )
-        aggregate = aggregate._replace(
-            majority_direction=aggregate.majority_direction + reference.guard_direction
-        )
         majority_gain = min(_MAX_MAJORITY_STEP_FRACTION * self._config.step_size / step_size, 1)
         majority_gain *= aggregate.tail_weights.step_fraction
         proposal = reference.step_rule.propose_step(
@@ -192,14 +200,11 @@ class NaturalGradientLearner:
         return fleet_step_size / (1 + _MIN_CURVATURE * fleet_step_size * lag), step_size
 
     def _update_correction(
-        self, reference: Reference, batch: GradientBatch, projections: FloatArray
+        self, reference: Reference, batch: GradientBatch, rows: FloatArray, scales: FloatArray
     ) -> float:
-        if not (self._simulator.mode.moves_policy and self._config.fleet_weight):
-            return 0.0
         axes = reference.dissent_axes.T
-        member_projections = reference.simulator_rows @ axes
-        base_projections = reference.get_rows_at_version(_find_median_version(batch.base_versions)) @ axes
-        lag_offsets = (base_projections - member_projections[: len(base_projections)]).mean(axis=0)
+        projections, member_projections = rows @ axes * scales[:, None], reference.encoded_rows @ axes
+        lag_offsets = reference.estimate_lag_effect(_find_median_version(batch.base_versions)) @ axes
         medians = predict_medians(
             member_projections, lag_offsets, reference.step_rule.own_projection, self._simulator.signal_ratio
         )
@@ -273,6 +278,19 @@ class NaturalGradientLearner:
 def _find_median_version(base_versions: IntArray) -> int:
     """A minority cannot move the median of the declared versions out of the honest range."""
     return int(np.quantile(base_versions, 0.5, method="lower"))
+
+
+def _update_group_dissent(
+    reference: Reference, rows: FloatArray, scales: FloatArray, adversary_bound: int
+) -> GroupDissent:
+    axes, evidence = reference.group_axes, reference.group_dissent.evidence
+    if reference.group_dissent.block_index == reference.context.block_index:  # a new block has no axis yet
+        projections = rows @ axes.T * scales[:, None]
+        evidence = update_evidence(evidence, projections, reference.encoded_rows @ axes.T, adversary_bound)
+    sample = slice(None, None, -(-len(rows) // MAX_SAMPLE_COUNT))
+    axis = find_group_axis(rows[sample] * scales[sample, None], axes[1], reference.group_axis)
+    state = GroupDissent(evidence, reference.context.block_index)
+    return state if axis is None else state._replace(axis=reference.metric.unwhiten_step(axis))
 
 
 def _update_rollback_support(reference: Reference, rows: FloatArray, scales: FloatArray) -> float:

@@ -11,7 +11,7 @@ from fleetgrad.learning.calibration.update import Calibrator
 from fleetgrad.learning.defence.aggregate import WeightingBasis, compute_unit_scales
 from fleetgrad.learning.defence.concentration import NormFilter
 from fleetgrad.learning.defence.displacements import compute_displacements, list_anchors
-from fleetgrad.learning.defence.guard import compute_harm_weights, compute_repair_gradient
+from fleetgrad.learning.defence.group_dissent import decode_group_dissent
 from fleetgrad.learning.defence.majority import decode_majority_state
 from fleetgrad.learning.defence.monitor import RECOVERY_VERSIONS, check_version
 from fleetgrad.learning.interface import StepContext
@@ -87,29 +87,24 @@ class Reference:
         self.simulator_rows = self._convert_to_rows(gradients)
         self.step_rule = mode.create_step_rule(self.simulator_rows, self.metric)
         self.majority = decode_majority_state(state.majority)
-        self.probe: FloatArray = np.zeros(self.basis.spec.block_size, np.float32)
-        if self.majority.block_index == context.block_index and len(self.majority.probe):
-            self.probe = self.majority.probe @ self.metric.factor
-        axes = np.array(np.broadcast_arrays(self.probe, -self.step_rule.direction), np.float32)
-        self.dissent_axes: FloatArray = axes * compute_unit_scales(axes)[:, None]
+        self.probe = self._whiten_stored_step(self.majority.block_index, self.majority.probe)
+        self.dissent_axes = _stack_unit_rows(self.probe, -self.step_rule.direction)
         """The majority's recent direction, and the opposite of the simulator's."""
-        self.guard_direction = np.zeros_like(self.probe)
-        if self.majority.correction:
-            episodes, first_episodes = (
-                simulator.get_episodes(policy, episode_seed, calibration) for policy in (parent, first)
-            )
-            harm_weights = compute_harm_weights(episodes.returns, first_episodes.returns)
-            if harmed_share := float(harm_weights.mean()):
-                gradient = compute_repair_gradient(
-                    self.states, episodes, harm_weights, simulator.get_parameters(first), rng
-                )
-                self.guard_direction = harmed_share * self._convert_to_rows(gradient[None])[0]
+        self.group_dissent = decode_group_dissent(state.group_dissent)
+        self.group_axis = self._whiten_stored_step(self.group_dissent.block_index, self.group_dissent.axis)
+        correction, (reversal,) = self.majority.correction, _stack_unit_rows(-self.displacements[0])
+        opposition = (1 - correction) * reversal + correction * self.dissent_axes[1]
+        self.group_axes = _stack_unit_rows(self.group_axis, opposition)
+        """The dissenting group's direction, and the opposite of the simulator's change of the policy.
+
+        That is the change since the first version, or as far as the simulator is overruled, its direction.
+        """
         # Equal members and devices must have equal rows, so the members get the encoding's noise too.
         payloads = map(partial(encode_gradient, self.basis.spec, rng=rng.spawn(1)[0]), gradients)
-        encoded_rows = self._convert_to_rows(decode_gradients(self.basis.spec, list(payloads)))
-        encoded_rows[~gradients.any(axis=1)] = 0
+        self.encoded_rows = self._convert_to_rows(decode_gradients(self.basis.spec, list(payloads)))
+        self.encoded_rows[~gradients.any(axis=1)] = 0
         self.calibrator = Calibrator(
-            simulator.task, calibration, self.member_indexes, encoded_rows, len(state.retained_members)
+            simulator.task, calibration, self.member_indexes, self.encoded_rows, len(state.retained_members)
         )
         self._rows_by_version: dict[int, FloatArray] = {}
         self.check = check_version(state, version, self._measure_returns(check_plan))
@@ -127,6 +122,11 @@ class Reference:
             plan = mode.plan_check(CheckPlan(policies, []), rng)._replace(seeds=check_plan.seeds)
             if check_version(state, state.safe_version, self._measure_returns(plan)).is_clearly_unsafe:
                 self.rollback_target = state.trusted_version
+
+    def _whiten_stored_step(self, block_index: int, values: FloatArray) -> FloatArray:
+        if block_index != self.context.block_index or len(values) == 0:
+            return np.zeros(self.basis.spec.block_size, np.float32)
+        return values @ self.metric.factor
 
     def _measure_returns(self, plan: CheckPlan) -> FloatArray:
         calls = product(plan.policies, plan.seeds, [self._calibration])
@@ -161,6 +161,11 @@ class Reference:
             self._rows_by_version[version] = self._estimate_rows_at_version(version)
         return self._rows_by_version[version]
 
+    def estimate_lag_effect(self, version: int) -> FloatArray:
+        """Return the mean of those rows, minus their mean at the parent."""
+        rows = self.get_rows_at_version(version)
+        return np.asarray((rows - self.simulator_rows[: len(rows)]).mean(axis=0))
+
     def _estimate_rows_at_version(self, version: int) -> FloatArray:
         """The replay is accurate only within one step."""
         context = self.context
@@ -190,3 +195,8 @@ class Reference:
     def _convert_to_rows(self, gradients: FloatArray) -> FloatArray:
         rows = self.metric.whiten_gradients(gradients)
         return rows * compute_unit_scales(rows)[:, None]
+
+
+def _stack_unit_rows(*vectors: FloatArray | float) -> FloatArray:
+    rows = np.array(np.broadcast_arrays(*vectors), np.float32)
+    return rows * compute_unit_scales(rows)[:, None]

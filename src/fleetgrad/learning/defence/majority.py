@@ -1,7 +1,7 @@
 """Lets a majority of the fleet overrule the simulator.
 
-Invariant: the correction rises only through medians of the round's rows, along axes that were fixed before
-the round. A minority cannot move such a median out of the honest rows' central quantiles.
+Invariant: this vote raises the correction only through medians of the round's rows, along axes that were
+fixed before the round. A minority cannot move such a median out of the honest rows' central quantiles.
 """
 
 import struct
@@ -34,7 +34,7 @@ _MIN_ROLLBACK_SUPPORT = 0.65
 _MAX_ROLLBACK_CORRECTION = 0.25
 REJECTION_DECAY = 0.99
 """A rejected rollback exceeds MAX_QUIET_CORRECTION for 68 versions."""
-_HEADER = struct.Struct("<fffIf")
+_HEADER, _UNIT = struct.Struct("<fffI"), struct.Struct("<f")
 
 
 class MajorityState(NamedTuple):
@@ -53,17 +53,25 @@ class MajorityState(NamedTuple):
         return self.rollback_support > _MIN_ROLLBACK_SUPPORT and self.correction < _MAX_ROLLBACK_CORRECTION
 
 
+def encode_step(values: FloatArray) -> bytes:
+    unit = max(float(np.abs(values).max(initial=0)) / 127, 1e-30)
+    return _UNIT.pack(unit) + bytes(np.rint(values / unit).astype(np.int8).data)
+
+
+def decode_step(data: bytes) -> FloatArray:
+    unit: float = _UNIT.unpack_from(data)[0]
+    return np.frombuffer(data, np.int8, offset=_UNIT.size).astype(np.float32) * unit
+
+
 def encode_majority_state(state: MajorityState) -> bytes:
-    unit = max(float(np.abs(state.probe).max(initial=0)) / 127, 1e-30)
-    header = _HEADER.pack(*state[:4], unit)
-    return header + bytes(np.rint(state.probe / unit).astype(np.int8).data)
+    return _HEADER.pack(*state[:4]) + encode_step(state.probe)
 
 
 def decode_majority_state(data: bytes) -> MajorityState:
     if not data:
         return MajorityState()
-    correction, rollback_support, rejection, block_index, unit = _HEADER.unpack_from(data)
-    probe = np.frombuffer(data, np.int8, offset=_HEADER.size).astype(np.float32) * unit
+    correction, rollback_support, rejection, block_index = _HEADER.unpack_from(data)
+    probe = decode_step(data[_HEADER.size :])
     return MajorityState(correction, rollback_support, rejection, block_index, probe)
 
 

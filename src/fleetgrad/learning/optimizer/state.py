@@ -12,7 +12,7 @@ _RESTORED_PREFIX = struct.Struct("<BQI")
 """It precedes format 5 only after a restore, so that replicas of 0.6.0 can read any other state."""
 _EXTENDED_FORMAT_VERSION = 7
 """A MessagePack pair follows: a state of format 5 or 6, and the nonempty `_EXTENSION_NAMES` by name."""
-_EXTENSION_NAMES = ("calibration", "majority")
+_EXTENSION_NAMES = ("calibration", "majority", "group_dissent")
 MAX_EXTENSION_BYTES = 4096
 _EARLIER_FORMATS = {2: struct.Struct("<BI12x"), 3: struct.Struct("<BI24x"), 4: struct.Struct("<BIQQQ8x")}
 """Each gives the leading fields of `OptimizerState` that still have their meaning."""
@@ -39,6 +39,8 @@ class OptimizerState(NamedTuple):
     """The members' distribution, as `learning.calibration` encodes it. Empty: the ranges."""
     majority: bytes = b""
     """The fleet's evidence against the simulator, as `defence.majority` encodes it."""
+    group_dissent: bytes = b""
+    """That of a group below a majority, as `defence.group_dissent` encodes it. Empty without such a group."""
 
     def remove_extensions(self) -> "OptimizerState":
         """Return the part that a replica of release 0.7.0 can read."""

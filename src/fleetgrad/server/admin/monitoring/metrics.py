@@ -265,7 +265,7 @@ class ReplicaMetrics(Collector):
         )
         yield _create_gauge(
             "simulator_correction",
-            "0 if the latest step follows the simulator, and 1 if a majority of the fleet overrules it.",
+            "0 if the latest step follows the simulator, and 1 if the fleet overrules it.",
             steps[-1].simulator_correction if steps else None,
         )
         yield _create_gauge(
