@@ -86,7 +86,7 @@ A scalar path for them would have been a second copy of each decision.
 
 ## Checks
 
-`experiments/gateway_equivalence.py` compares replies, counters, contact records and candidates with those of commit 157ff29: none of 86,127 lines differ in 40 seeds.
+`experiments/gateway_equivalence.py` compared replies, counters, contact records and candidates with those of the scalar gateway, whose commit no longer exists: none of 86,127 lines differed in 40 seeds. It now compares with any later commit.
 Its fleets are not sampled. Intended differences are that an empty update has one parity part, that a fetch's short last part has the same slots and sections as its full ones,
 and that the live worker sends a cookie without a confirmation or a contact record.
 The C code passed 15,000 fuzzer iterations under AddressSanitizer and UBSan, with libsodium in place of the Zig cipher, and the shipped library 20,000 without sanitizers.

@@ -115,3 +115,33 @@ and took 0.21 s in one run on a newer processor. At 12,500 rows, the host withhe
 ## The early pull of 0.8.0
 
 For rounds of 500 or more, the leader pulls and whitens the submissions 7% of a round before the close, and afterwards only the later ones. The step does not depend on which were early.
+
+## Third attempt: fewer passes over the rows
+
+On an idle machine, `bench round --submissions 250` had become slower than release 0.7.0: a p99 of 0.133 to 0.145 s against 0.107 to 0.109, and 12 ms more until the entry.
+The tail weights and the calibration are new, and take 15% and 10% of that round's computation.
+
+The machine for the work had a load above 100, and one script's CPU time varied by 30% between runs. **What worked** was to run the old and the new code at once on the same core, so that both met the same contention.
+Each range is over four such pairs. All entries are bit-identical, and `experiments/gateway_equivalence.py` found no difference in 63,358 lines.
+
+| Change | Measured | Before | After |
+|---|---|---|---|
+| Encode a reply without its slots and outcomes once; hash a submission once; skip other workers' keys of a manifest; slices of 128 | An acknowledgement | 83 to 97 µs | 61 to 70 µs |
+| The same | A submission; a request of `bench gateway`'s mix | 83 to 92; 36 to 44 µs | 73 to 86; 36 to 44 µs |
+| Medians and quantiles from one sort, which is nearly all of the gain at this size | 250 rows, from the pull to the entry | 114 to 132 ms | 108 to 123 ms |
+| And columns instead of tuples for the selection and the manifest | 3,000 rows | 202 to 248 ms | 183 to 222 ms |
+| | 28,000 rows, where the columns are nearly all of the gain | 855 to 912 ms | 779 to 806 ms |
+| Prepare the rows of rounds from 200 rows on, instead of 500 | 250 rows, by the profile | | 14% less after the close |
+| Keep the pending agents in the order of their last arrival | A pull of the later arrivals | Every pending submission | Only those; not timed |
+| Draw no slot again for an agent that has a sampled row | A round of the five machines | 10,400 draws | 4,400; not timed |
+
+### What is left
+
+On five machines with 3,000,000 online, before these changes, the last acknowledgement left 537 ms after the close. The round trips need about 140 ms of that. The rest of the step is spread over
+the tail weights, the coalition search, the corrective steps, the calibration and the choice of members, none above a quarter of it.
+
+| Option | Why not |
+|---|---|
+| The trust region on one thread, and the calibration and the members on another | They draw from one generator in turn, so every step would change |
+| Threads for the 20 passes over the rows | They take 1 ms each at 3,000 rows. With `bench aggregate`'s BLAS threads they would oversubscribe the cores |
+| Calibrate from the previous round's rows, before the close | It changes the algorithm, and the log would have to hold those rows |
