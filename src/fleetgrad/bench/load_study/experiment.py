@@ -47,7 +47,7 @@ class Measurement:
     seconds: float
     """From the close before the first round to that of the last, or longer if the next one is overdue."""
     cpu_seconds_by_process: dict[str, float]
-    """Over the whole load, summed over replicas."""
+    """Over the whole load, without the final queries for outcomes, summed over replicas."""
     utilization: Utilization
 
 
@@ -216,14 +216,17 @@ def measure_load(
             last_time = first_time + (round_count + 1) * round_seconds
             cpu_seconds_before = sum_cpu_seconds(cluster)
             busy_pool.start_call("spin_for", start_delay + seconds)
-            pool.start_call("run", time.monotonic() + start_delay, seconds, rate / generator_count)
+            pool.start_call(
+                "run", start_time := time.monotonic() + start_delay, seconds, rate / generator_count
+            )
             busy_core_count, gateway_share, generator_share = _sample_processes(
                 cluster, generators, first_time + round_seconds, last_time
             )
-            acknowledgements = list(chain(*pool.wait_for_results()))
+            time.sleep(max(start_time + seconds - time.monotonic(), 0))
             cpu_seconds = {
                 kind: total - cpu_seconds_before[kind] for kind, total in sum_cpu_seconds(cluster).items()
             }
+            acknowledgements = list(chain(*pool.wait_for_results()))
         records = client.find_devices(names := list(map(format_member_name, member_indexes)))
         agent_indexes = [records[name].agent_index for name in names]
         rounds = _match_rounds(_read_round_entries(client), acknowledgements, agent_indexes)
