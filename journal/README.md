@@ -111,6 +111,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [randomized-return-check](decisions/randomized-return-check.md): A device without a model tests the policy in randomized pairs of episodes
 - [reconnection-storm](decisions/reconnection-storm.md): The reconnection storm
 - [recovery](decisions/recovery.md): Telling an old disk from a restart
+- [recurring-wrong-rewards](decisions/recurring-wrong-rewards.md): Frequent outliers no longer hide a drop of the policy's returns; the rest of pairs-1 and pairs-2 is a limit
 - [refinement-in-all-buildings](decisions/refinement-in-all-buildings.md): Refine the policy's day in every building, with a doubled peak price
 - [refinement](decisions/refinement.md): Refining the policy's day in each home
 - [release-audit-0.8.0](decisions/release-audit-0.8.0.md): The audit of release 0.8.0 checks clients and operators against one timeline of the log
@@ -139,6 +140,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [staged-rollout](decisions/staged-rollout.md): Staged rollout
 - [staleness](decisions/staleness.md): Staleness
 - [stateless-defence](decisions/stateless-defence.md): A defence without memory
+- [steady-rate](decisions/steady-rate.md): A worker reads and admits its requests once for each confirmation
 - [step-size](decisions/step-size.md): Step size, damping and corrective steps
 - [suspects](decisions/suspects.md): Ranking suspect devices
 - [tail-weights](decisions/tail-weights.md): Rows lose weight in the tails of the fleet's excess variance
@@ -375,6 +377,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 
 ### learning
 
+[attack-1](bugs/learning/attack-1-simulator-outvotes-a-group.md),
 [calibration-2](bugs/learning/calibration-2-fifth-decides-the-alert.md),
 [learning-2](bugs/learning/learning-2-cached-environment-error.md),
 [learning-3](bugs/learning/learning-3-native-hang-stops-learners.md),
@@ -600,6 +603,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [outlier-1](bugs/return-check/outlier-1-trial-ignores-frequent-harm.md),
 [outlier-2](bugs/return-check/outlier-2-trial-ignores-event-gain.md),
 [outlier-3](bugs/return-check/outlier-3-mean-imputed-for-sparse-reward.md),
+[pairs-1](bugs/return-check/pairs-1-and-2-rare-days.md),
 [repeat-3](bugs/return-check/repeat-3-margin-ignores-missing-pairs.md),
 [setpoint-1](bugs/return-check/setpoint-1-reward-outlier.md),
 [setpoint-2](bugs/return-check/setpoint-2-missing-reward.md),

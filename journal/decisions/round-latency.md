@@ -112,7 +112,7 @@ but needs a new archive format, and was not built.
 At 3,000 rows the p99 is that of the slowest round: about 0.1 s for the step, 0.03 s for the append and 0.13 s for the acknowledgements. It met the goal in one of three final runs,
 and took 0.21 s in one run on a newer processor. At 12,500 rows, the host withheld CPU time around the run that took 0.83 s. So it did in the six-hour simulation.
 
-## The early pull of 0.8.0
+## The early pull before [steady-rate](steady-rate.md) lowered its limit to 200 rows
 
 For rounds of 500 or more, the leader pulls and whitens the submissions 7% of a round before the close, and afterwards only the later ones. The step does not depend on which were early.
 
