@@ -70,6 +70,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [free-text-in-events](decisions/free-text-in-events.md): Text in an events file is harmless only if a closed grammar explains it
 - [gateway-request-path](decisions/gateway-request-path.md): The gateway caches catch-ups and keys, draws slots on arrays, and still decides one request at a time
 - [generated-fleet](decisions/generated-fleet.md): Test the target size with lightweight devices on the agent's own planner, beside real agents
+- [group-dissent](decisions/group-dissent.md): A group that exceeds any coalition overrules the simulator, and the guard is deleted
 - [hedged-submissions](decisions/hedged-submissions.md): Submissions that are sent to a dead replica
 - [homes](decisions/homes.md): Homes with staged equipment
 - [hung-supervisor](decisions/hung-supervisor.md): A hung supervisor was not restarted
@@ -84,6 +85,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [late-versions](decisions/late-versions.md): Late versions: storms, restarts, partitions and carrier outages
 - [layout](decisions/layout.md): Packages by process, and the size of `make test`
 - [leads](decisions/leads.md): Testers' leads
+- [learner-constants](decisions/learner-constants.md): The manual states the learner's methods and proofs, and the journal keeps its constants
 - [learner-election](decisions/learner-election.md): Electing the learner
 - [learner-review](decisions/learner-review.md): Reviewing the learner
 - [lease](decisions/lease.md): Permission to act as a lease
@@ -378,6 +380,9 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 ### learning
 
 [attack-1](bugs/learning/attack-1-simulator-outvotes-a-group.md),
+[attack-2](bugs/learning/attack-2-fifth-overrules-a-noisy-fleets-simulator.md),
+[attack-5](bugs/learning/attack-5-veto-ends-a-correction.md),
+[attack-6](bugs/learning/attack-6-shared-bias-of-fitted-models.md),
 [calibration-2](bugs/learning/calibration-2-fifth-decides-the-alert.md),
 [learning-2](bugs/learning/learning-2-cached-environment-error.md),
 [learning-3](bugs/learning/learning-3-native-hang-stops-learners.md),

@@ -1,0 +1,7 @@
+# attack-6: The learner follows a bias that all fitted models share (open)
+
+Found by [untuned tasks](../../decisions/untuned-tasks-and-attacks.md). With `fitted_mass_factor = 3`, the fleet's own optimum on `year.toml` is below version 0.
+Every row is then the true gradient of a heavier building, which lies mostly within the declared ranges. No rule on rows can tell that fleet from one of heavy buildings, which the learner must follow. So no change was tried.
+Only a device sees that its model mispredicts its own temperatures.
+
+`test_bias_of_all_fitted_models_keeps_nine_tenths_of_the_gain` is expected to fail.
