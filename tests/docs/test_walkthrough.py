@@ -26,6 +26,7 @@ def run_command(command, working_directory):
 
 
 @pytest.mark.fault
+@pytest.mark.campaign
 def test_walkthrough_finds_adversaries_and_measures_the_pilot(tmp_path):
     for name in ("examples", "scenarios"):
         (tmp_path / name).symlink_to(ROOT / name)
