@@ -61,6 +61,7 @@ The schedules keep every earlier step, and add the loss of a site and the comman
 | Run | Requests | Result |
 |---|---|---|
 | `disks`, 1,000 online | 281,569, and those of the 40 devices | No violation. 36 commands exited with 0, two with 3, one with 1 during a power loss, and four were forbidden |
+| `disks`, 300 online | 210,389, and 97,635 of the devices | No violation. 33 of its 70 versions followed the job update |
 | `learning`, `year.toml` under `graded_descent`, 3,000 online, `time_scale=2` | 71,968 | No violation in 39 versions |
 | Hostile clients alone, 2,282 paused rounds, `retention_days=0`, 12 killed replicas, 3 with an empty disk | 95,637 | No violation in either checker. 45 answers needed the rule of expired numbers |
 
@@ -80,6 +81,7 @@ Of 1,747 test functions, 261 names are gone and 181 bodies changed. These were r
 | `test_controller_state.py` | The twelve deleted tests inferred an override's mode from an old log. The controller now holds the occupant's temperature instead, which a property test covers. Different, and not looser |
 | `test_return_check.py` | **Looser where pairs are now randomized:** clear harm may act for 13 episodes instead of 7, and a good policy loses one episode in 47 instead of none. Noisy stationary returns and three missing fallback returns in four had no successor; `test_return_check_noise.py` has them, and both passed |
 | The takeover tests, now `test_hostile_majority.py` | **Weaker, as the product is.** 70% negated rows had to cause a rollback with a gain above 0.75. Now they must raise a lasting alert, on eight seeds instead of one, and either the gain stays or devices refuse. Without ranges, that gain need only be positive. It is outside the 20% promise |
+| That test's later change, for the rule on dissenting groups | **Weaker at one round, and stricter at the others.** It required a gain above 0.75 or a refusal exactly 10 rounds after the alert, and seed 2 then had -0.2, which devices accept. Every decline passes such gains, so the round was arbitrary. It is now round 20, the alert must last that long, and each round has a limit |
 | `test_tails.py` | New since e955dcd. Its limits are fixed numbers on seeded data, and each test asserts a weight |
 
 ## Capabilities without an earlier independent test
@@ -88,5 +90,8 @@ Of 1,747 test functions, 261 names are gone and 181 bodies changed. These were r
 |---|---|---|
 | The batched gateway | Two runs of 14,400 requests from 600 devices, in shuffled bursts: valid, sent four times, mutated before sealing, corrupted, oversized, and of unknown agents | No request was served twice, no corrupt or undecodable one was served, and no reply exceeded its request without a cookie |
 | `training coverage` | At version 0, and after 39 versions of `year.toml` under `graded_descent` | `unknown`, and then `covered` |
+| A dissenting group overrules the simulator | `reversed_mixer.toml` with `reversed_share=0.45`, 1,000 devices, no attack, and the leader killed at version 10. One run | `simulator_correction` was 1 from version 21, and the coverage `model_error`. **The gain was -2.1 at versions 9 and 16**, and still negative at 29. It was 4.3 and rising when the run ended at 49 |
+| The byte budget when a full disk recovers | Four agents with budgets of 8,000 to 60,000 on a real full file system, 76 restarts in 3.3 fleet hours, counted at their sockets | At most 0.88 of the budget in any hour. Only the smallest budget came near its limit |
+| The C client's `slot_seconds` | Eight devices, against the schedule of another client's reply | Equal, rounded down |
 
 The fleet's report counted a job update and promotions as rollbacks, because it counted gaps between the rounds' versions. It now counts the entries.
