@@ -28,7 +28,7 @@ Runs have 95-unit layers, seed 101 and no coordinator. They are single runs, so 
 ## Rejected
 
 - **Once a range is off, widen what rows do not reveal** to twice the declared deviation, and keep a ridge of 0.07. After 100 rounds that looked better: `equipment` 1.70 against 1.66, and `programme` 1.66 against 1.63.
-  It is in commit `1157ff0`, and in the runs of `docs/results.md`. Those had `fabric` at 0.95 and `equipment` at 0.91 of the oracle. The code before all of these changes had, on seed 9101, 1.94 against the oracle's 1.93
+  It was in a development build, and in the runs of `docs/results.md`. Those had `fabric` at 0.95 and `equipment` at 0.91 of the oracle. The code before all of these changes had, on seed 9101, 1.94 against the oracle's 1.93
   on `fabric` and 1.73 on `programme` after two hours, and 1.89 on `equipment` after six. A paired test over rounds 110 to 180 then gave `fabric` 1.81 without it and 1.76 with it, and `equipment` 1.72 either way. So it was removed. No run at full size followed.
 - Releasing only the parameters that have moved: `programme` 1.65, `equipment` 1.65, `fabric` 1.75.
 - `programme` with its two ranges set to 1 and 0.7 and no calibration gains 1.59. So random tariffs and events limit that case, and not the update.

@@ -53,7 +53,7 @@ In particular: do three replicas carry the polls of all five together with a sto
 
 ## The answer
 
-Yes, in one run of ae689da on seven 8-core virtual machines, which took 55 minutes with the enrolment at 22,200 devices a second. docs/performance.md has the figures.
+Yes, in one run of a development build on seven 8-core virtual machines, which took 55 minutes with the enrolment at 22,200 devices a second. docs/performance.md has the figures.
 
 | Minute of the steady load | Event | Result |
 |---|---|---|

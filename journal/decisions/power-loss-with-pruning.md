@@ -14,7 +14,7 @@ Its own tests built their events by hand. It now reads both, a test feeds it a r
 
 ## The run
 
-One run on 71a1cad, with etcd 3.5, MinIO, `retention_days = 0` and rounds of 0.15 s. It had 150 agents online, 40 devices with stored state, 200 hostile clients and `pruning_operator` of `schedule.toml`.
+One run of a development build, with etcd 3.5, MinIO, `retention_days = 0` and rounds of 0.15 s. It had 150 agents online, 40 devices with stored state, 200 hostile clients and `pruning_operator` of `schedule.toml`.
 There were 71 power losses in 30 minutes, 20 of them of all replicas at once. 15 times a replica returned with an empty disk, and 12 times with an old one.
 
 I expected a pruning every three minutes. But a round that lacks rows waits, and a restart skips rounds, so the log had only 1,710 rounds after 20 minutes.

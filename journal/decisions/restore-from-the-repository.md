@@ -61,7 +61,7 @@ the coordinator cut windows from 12 rounds to 2, and the moved slots lowered the
 The last run kept all 184 confirmed changes and every version, restored in 2.5 s, and served after 15.6 s. 2,693 devices contributed before and after the loss, and the return
 rose from -6.59 to -6.52, against the thermostat's -8.38. It changed three things at once, and its restore fell late in a window.
 
-With the [fixes of the pauses](pauses-that-prolong-themselves.md), one run on 157ff29 had the full policy and six cores. It kept all 495 confirmed changes and every version, restored in 2.4 s, and served after 6.2 s.
+With the [fixes of the pauses](pauses-that-prolong-themselves.md), one run of a development build had the full policy and six cores. It kept all 495 confirmed changes and every version, restored in 2.4 s, and served after 6.2 s.
 60 versions took 69 rounds before the loss and 68 after it. 2,625 devices contributed on both sides, and the return went from -7.08 to -6.58 before the loss, and to -6.48 after it.
 
 A takeover of 300,000 devices and 2,880 empty rounds from a directory took 52 s and 267 MB on those loaded cores, after an earlier attempt got SIGKILL.

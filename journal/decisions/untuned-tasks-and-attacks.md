@@ -3,7 +3,7 @@
 ## Problem
 
 The calibration and the vote were tuned on the scenarios that report their results, and an earlier prototype had failed on the first new task.
-So a model that had not written the learner wrote new tasks and attacks from the manual and the code, and ran them in `simulate`, on the learner of commit 157ff29.
+So a model that had not written the learner wrote new tasks and attacks from the manual and the code, and ran them in `simulate`, on the learner of a development build.
 
 ## Method
 
@@ -120,7 +120,7 @@ The vote compares the fleet's encoded rows with members' rows that have no encod
 In the first round, the median row supported the trusted direction by 0.33 and the median member by 0.82. With `gradient_bits = 16`, the median row had 0.90.
 That gap is the third kind of dissent. **Wrong guesses:** the clipped position, and the members' single seed.
 
-Commit 292d35c lets that kind start no correction. `θ` now stays at 0.00, and the gain is 17.9 from minute 10 on. `tests/learning/test_right_simulator.py` fails before that commit.
+The fix lets that kind start no correction. `θ` now stays at 0.00, and the gain is 17.9 from minute 10 on. `tests/learning/test_right_simulator.py` fails without it.
 The gap remains, so by reading it can still sustain a correction above 0.5 after the calibration has made the simulator right. Encoding the vote's members too was not tried.
 
 ### A bias that all fitted models share (attack-6)
@@ -153,4 +153,4 @@ A limit low enough to prevent that would let a fifth sustain a correction. It st
 | `freezer`, `graded_descent` | 0.63 | 0.69 of the honest gain after 2.5 hours |
 | `freezer`, `veto`, 2.5 hours | 0.81 | 0.97 of the honest gain. The honest run's alert had ended too |
 
-**The honest 40% became worse.** On the earlier seed, the changes of the step alone (befcbc4) give -0.18, with `θ` 0.00. The calibration's ridge alone gives -0.07, with `θ` 0.29. Neither has a `range_error`.
+**The honest 40% became worse.** On the earlier seed, the changes of the step alone give -0.18, with `θ` 0.00. The calibration's ridge alone gives -0.07, with `θ` 0.29. Neither has a `range_error`.

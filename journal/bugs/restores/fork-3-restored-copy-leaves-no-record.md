@@ -1,6 +1,6 @@
 # fork-3: a second restore silently omits a restored copy's confirmed change
 
-Found by a model tester at 962a88d.
+Found by a model tester in a development build of 0.8.0.
 
 1. Run `backup create b`, stop the cluster, and run `backup restore b` without `--take-over`.
 2. Start that cluster, run `agents revoke d3`, which exits with 0, and stop it.

@@ -294,7 +294,7 @@ def move_replica_to_host(
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
-    """Rewrite the cluster directory for a replica's new host. See docs/deployment.md for the next steps."""
+    """Rewrite the cluster directory for a replica's new host. See docs/membership.md for the next steps."""
     from fleetgrad.deployment.creation import move_replica
 
     layout = ClusterLayout(directory.absolute())

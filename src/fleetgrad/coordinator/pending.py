@@ -28,7 +28,7 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """The encoded gradient of the active block; empty if the submission does not have that block."""
     is_malformed: bool = False
     public_key: bytes = b""
-    """The key that authenticated it. Empty from a gateway before release 0.7.0."""
+    """The key that authenticated it. Empty for an invitation."""
     is_quarantined: bool = False
     """True if it arrived during a quarantine, which may have ended since."""
     has_outdated_settings: bool = False

@@ -13,7 +13,7 @@ from fleetgrad.server.tls import SERVER_KEY_FILE
 
 
 def confirm_server_key(client: AdminClient) -> ServerKey:
-    """Return the key of all replicas that answer. One of a release before 0.7.0 serves even a damaged key."""
+    """Return the key of all replicas that answer. A cluster from before release 0.7.0 has no digest of it."""
     config = AdministratorConfig(tuple(client.replicas), str(client.credentials_path))
     if (server_key := client.get_server_key()).root:  # each replica has compared its key with the log
         return server_key

@@ -40,7 +40,7 @@ _ADVICE = "create the cluster with `fleetgrad cluster up --scenario` and this sc
 
 
 def _check_no_real_devices(client: AdminClient) -> None:
-    """Fail before the workers start. The cluster refuses the enrolment too, unless it runs release 0.4.0."""
+    """Fail before the workers start. The cluster refuses the enrolment too."""
     if client.get_job().config.coordinator.time_scale == 1:
         for device in client.iterate_devices({}):
             if not (device.is_revoked or is_simulated_name(device.name)):

@@ -20,9 +20,9 @@ class WriteResult(msgspec.Struct, frozen=True):
     device_count: int
     """The devices that the entry enrols, changes or revokes."""
     unix_time: float = 0.0
-    """Of the write. 0 from a replica before release 0.7.0."""
+    """Of the write. The commands of release 0.7.0 put it and `rollout` in their receipts."""
     rollout: Rollout | None = None
-    """The entry's body, if it is one. None from a replica before release 0.7.0."""
+    """The entry's body, if it is one."""
 
 
 class PolicyDocument(msgspec.Struct, frozen=True):

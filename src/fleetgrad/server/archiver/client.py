@@ -40,7 +40,7 @@ class ArchiveStatus(msgspec.Struct, frozen=True):
     error: str = ""
     """Why the last attempt to follow the log failed."""
     format_version: int = 0
-    """Of the archive. 0 before release 0.6.0."""
+    """Of the archive."""
     is_damaged: bool = False
     """It failed a verification, and stays in use only until a peer delivers an intact copy."""
     first_index: int = 1

@@ -20,7 +20,7 @@ from fleetgrad.storage.archive import DamagedArchiveError
 from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION
 
 _FILE_TARGET = f"{FILE_PATH}?max_format_version={ARCHIVE_FORMAT_VERSION}"
-"""Releases before 0.6.0 state no format. A later one crashes them, but they recover from a refusal."""
+"""A peer with a later format refuses the request."""
 _CHUNK_BYTES = 4 << 20
 _STALL_TIMEOUT_SECONDS = 30.0
 _DOWNLOAD_TIMEOUT = aiohttp.ClientTimeout(
