@@ -1,4 +1,4 @@
-"""One EnergyPlus house as a plant process. docs/independent-plants.md shows how to run it."""
+"""One EnergyPlus house as a plant process. examples/plants/README.md shows how to run it."""
 
 import json
 import random

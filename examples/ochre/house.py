@@ -1,4 +1,4 @@
-"""One OCHRE house as a plant process. docs/independent-plants.md shows how to run it."""
+"""One OCHRE house as a plant process. examples/plants/README.md shows how to run it."""
 
 from datetime import datetime, timedelta
 from pathlib import Path

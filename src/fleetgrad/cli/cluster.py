@@ -5,6 +5,7 @@ Each command imports what it needs: SciPy and aiohttp would add most of a second
 
 import contextlib
 import os
+import time
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -49,6 +50,8 @@ RepositoryOption = Annotated[
         help="Gets the whole log: an empty directory, or s3://BUCKET/PREFIX. Default: DIRECTORY-repository.",
     ),
 ]
+
+_REPOSITORY_POLL_SECONDS = 0.1
 
 application = create_application("Create, start, inspect, resize and stop a cluster.")
 
@@ -125,20 +128,27 @@ def initialize_cluster(
         )
 
 
-def _wait_for_repository(layout: ClusterLayout) -> tuple[str, str]:
-    """Return its URL, and why it cannot confirm changes, or an empty string."""
+def _wait_for_repository(layout: ClusterLayout, timeout_seconds: float) -> tuple[str, str]:
+    """Return its URL, and why it cannot confirm changes, or an empty string.
+
+    Only an archiver knows the repository's state, so the wait lasts until one answers.
+    """
+    from fleetgrad.server.admin.documents import NO_ARCHIVER_DETAIL
     from fleetgrad.server.admin_client import AccessDeniedError, AdminClient
 
-    client = AdminClient(layout.directory, timeout_seconds=0)
-    with contextlib.suppress(FleetgradError):
-        client.confirm_log()
-    try:
-        status = client.get_status(requires_quorum=False).repository
-    except AccessDeniedError as error:  # a revoked certificate must not stop the replicas
-        return "", str(error)
-    if status is None:
-        return "", "a replica runs a release without a repository; run `fleetgrad cluster down` and `up`"
-    return status.url, status.detail and f"the repository's state is {status.state}: {status.detail}"
+    client, deadline = AdminClient(layout.directory, timeout_seconds=0), time.monotonic() + timeout_seconds
+    while True:
+        with contextlib.suppress(FleetgradError):
+            client.confirm_log()
+        try:
+            status = client.get_status(requires_quorum=False).repository
+        except AccessDeniedError as error:  # a revoked certificate must not stop the replicas
+            return "", str(error)
+        if status is None:
+            return "", "a replica runs a release without a repository; run `fleetgrad cluster down` and `up`"
+        if status.detail != NO_ARCHIVER_DETAIL or time.monotonic() >= deadline:
+            return status.url, status.detail and f"the repository's state is {status.state}: {status.detail}"
+        time.sleep(_REPOSITORY_POLL_SECONDS)
 
 
 @application.command("up")
@@ -187,7 +197,7 @@ def start_cluster(
     asyncio.run(find_etcd_binary())
     reports = launcher.start_cluster(layout, timeout_seconds)
     problems = [f"{report.name} {report.job_problem}" for report in reports if report.job_problem]
-    url, repository_problem = _wait_for_repository(layout)
+    url, repository_problem = _wait_for_repository(layout, timeout_seconds)
     problems += [repository_problem] if repository_problem else []
     if not had_recovery_key and layout.recovery_key_path.exists():
         print_recovery_key_note(layout.recovery_key_path, url)

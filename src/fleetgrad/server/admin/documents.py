@@ -9,6 +9,7 @@ from fleetgrad.protocol.certificates import Root
 from fleetgrad.protocol.messages import LEASE_SECONDS
 
 STORAGE_ONLY_STATE = "storage_only"
+NO_ARCHIVER_DETAIL = "no archiver answers"
 UNREPORTED_RELEASE = "0.4.0 or earlier"
 
 

@@ -6,7 +6,7 @@ import aiohttp
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.coordinator.state import State
-from fleetgrad.server.admin.documents import Confirmation, RepositoryStatus
+from fleetgrad.server.admin.documents import NO_ARCHIVER_DETAIL, Confirmation, RepositoryStatus
 from fleetgrad.server.archiver.client import (
     CONFIRMATION_TIMEOUT_SECONDS,
     ArchiverClient,
@@ -36,7 +36,7 @@ def summarize_uploads(
     if fence_reason := state.fence_reason or max((upload.fence_reason for upload in uploads), default=""):
         name, detail = "fenced", fence_reason
     elif all(upload.error for upload in uploads):
-        name, detail = "unreachable", uploads[0].error if uploads else "no archiver answers"
+        name, detail = "unreachable", uploads[0].error if uploads else NO_ARCHIVER_DETAIL
     return RepositoryStatus(link.url, name, lag_entries, round(contact_age_seconds, 1), detail)
 
 
