@@ -135,7 +135,17 @@ Each range is over four such pairs. All entries are bit-identical, and `experime
 | Keep the pending agents in the order of their last arrival | A pull of the later arrivals | Every pending submission | Only those; not timed |
 | Draw no slot again for an agent that has a sampled row | A round of the five machines | 10,400 draws | 4,400; not timed |
 
-### What is left
+On an idle machine, with [steady-rate.md](steady-rate.md) too, in three alternating runs:
+
+| `bench round --rounds 8`, p99 in seconds | Release 0.7.0 | Before these changes, in an earlier series | After |
+|---|---|---|---|
+| 250 rows | 0.105; 0.113; 0.105 | 0.145; 0.133; 0.145 | 0.110; 0.106; 0.085 |
+| 3,000 rows | 0.303; 0.309; 0.291 | 0.341; 0.286; 0.327 | 0.251; 0.269; 0.244 |
+
+**Wrong guess:** that `bench ingest` used 20% more CPU time than 0.7.0 because of the learner or the shorter confirmation interval. The step's preparation is only 4% slower, and the timed rounds used fewer cores.
+The totals included the generator's final queries, a phase that 0.7.0 lacks. They now end with the load.
+
+### What is still left
 
 On five machines with 3,000,000 online, before these changes, the last acknowledgement left 537 ms after the close. The round trips need about 140 ms of that. The rest of the step is spread over
 the tail weights, the coalition search, the corrective steps, the calibration and the choice of members, none above a quarter of it.
