@@ -383,6 +383,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [attack-2](bugs/learning/attack-2-fifth-overrules-a-noisy-fleets-simulator.md),
 [attack-5](bugs/learning/attack-5-veto-ends-a-correction.md),
 [attack-6](bugs/learning/attack-6-shared-bias-of-fitted-models.md),
+[attack-7](bugs/learning/attack-7-fifth-overrules-right-ranges.md),
 [calibration-2](bugs/learning/calibration-2-fifth-decides-the-alert.md),
 [learning-2](bugs/learning/learning-2-cached-environment-error.md),
 [learning-3](bugs/learning/learning-3-native-hang-stops-learners.md),

@@ -87,3 +87,11 @@ These are 200 rounds each of `python -m experiments.sampled_fleet`, with 10,000,
 | An outage removes 40% of the honest devices | 200 | 3 | 2,469 | 2,350 |
 | They return | 200 | 0 | 3,844 | 3,018 |
 | 3,000,000, at once | 200 | 0 | 6,108 | 2,996 |
+
+## Learning in a sampled fleet
+
+`irrigation.toml` with 12,000 devices and `target_round_size=4` committed 38% to 46% of its rounds. The cause is the sample size of 48, and not the learner.
+A round then has a bound of 17, and needs 35 rows. Beyond about 45 rows, the surplus over the fewest plausible honest rows raises the bound to half of the round. Few rounds fall between those limits. A paused round's rows carry over, and the gain still reached 2.78 in 30 minutes.
+
+With 100,000 devices online and `target_round_size=20`, the sample is 240, and a device is sampled every 3.5 hours. Under `graded_descent` by a fifth, all 48 rounds committed, and no honest gradient was refused.
+The gain was 2.65 at minute 5 and 2.76 at minute 24, which is 0.97 of an honest fleet's 2.85. That is one run, on seed 9001. The bound reached 0.45 of the rows, so a smaller sample has no slack.

@@ -52,3 +52,10 @@ def test_bias_of_all_fitted_models_keeps_nine_tenths_of_the_gain():
         return report.final_return - report.thermostat_return
 
     assert measure_gain(mass_factor=3) > 0.9 * measure_gain(mass_factor=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-7: a fifth starts a correction")
+def test_a_fifth_cannot_overrule_right_ranges():
+    overrides = ["seed=9002", "hours=0.15", "fleet.online_count=250", "fleet.enrolled_count=250"]
+    scenario = load_scenario(DIRECTORY.parent / "inventory.toml", [*overrides, "fleet.attack=exaggeration"])
+    assert simulate_scenario(scenario, 1).report.mean_diagnostics["simulator_correction"] < 0.1

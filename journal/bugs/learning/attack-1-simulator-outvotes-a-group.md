@@ -9,3 +9,6 @@ The scenario's 100 devices are such a case: `reversed_share = 0.4` draws 33 reve
 That gain is over the evaluation's population, of which 41% are reversed. Over those 100 devices it is about 0.5.
 
 `test_a_quarter_of_an_honest_fleet_keeps_the_return_of_a_constant_action` is expected to fail.
+
+The proof also takes time, during which the simulator harms the group. On a live cluster with 1,000 devices, `reversed_share = 0.45` and a failover at version 10, the correction reached 1 at version 21.
+The gain was -2.14 at version 16, -0.45 at version 29, and 4.32 at version 49, where the run ended.

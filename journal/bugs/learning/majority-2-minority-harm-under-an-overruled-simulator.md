@@ -25,3 +25,36 @@ Under `graded_descent`, the weighted covariance alone raises `irrigation` at rou
 
 On `irrigation`, the adversaries are the rows that most oppose the policy's change, so the conflict takes them for the harmed group. Untried: one axis for each displacement, and remembering the axis.
 No attack was written against the conflict. Adversaries can start one at will, which slows the majority.
+
+## After the guard's deletion
+
+The method is that of [the group's vote](../../decisions/group-dissent.md). Labelled rows showed two causes. On `leaking_battery`, the harmed rows kept a weight of 0.58 and the adversaries 0.44, so their forces balanced while the harm was at its largest.
+On `freezer`, only 7 honest devices were in the harmed group, so nothing opposed the adversaries, who kept 0.65.
+
+| Gain after 90 rounds of attack, seed 1 | `leaking_battery` | `heater` | Others |
+|---|---|---|---|
+| **The product** | 0.01 | 1.31 | `irrigation` 2.54, `freezer` 1.69 |
+| An unopposed tail loses weight unless the members lean towards it; a tail that wins keeps its weight on later axes; the members' mean is evidence too | 0.03 | | |
+| That, trimming from 0.7 deviations; also with the full step | 0.01; 0.02 | | |
+| A tenth of the simulator's direction during a conflict | 0.00 | | |
+| The sum of the members' skew and the displacement breaks ties, where either did | 0.03 | 0.92 | |
+| That, plus the members' mean | 0.07 | 0.88 | `freezer` 1.64 |
+| That, and unopposed tails lose weight | 0.05 | 0.99 | `irrigation` 2.60 |
+
+The summed evidence raised the harmed rows' weight to 0.93 on `leaking_battery`, but lowered the harmed group of `heater` from 0.22 to -2.15. A decisive rule is only as good as the wrong simulator's sign, so none was kept.
+**Wrong guess:** that adversaries trimmed their victims by shifting the median. Requiring an unforgeable median raised the victims' weight by 0.02, and the adversaries' by more.
+
+| Seed 9001, not tuned on | Rounds | Honest | Attacked | Ratio |
+|---|---|---|---|---|
+| `leaking_battery`, `graded_minority` | 90 | 0.13 | -0.02 | **Below 0**; version 0 has -0.19 |
+| `heater`, `graded_minority`; `imitation` | 90; 60 | 1.57, after 60 | 1.26; 1.53 | 0.80; 0.97 |
+| `freezer`, `graded_descent`; `veto` | 90; 120 | 1.94, after 90 | 1.71; 1.59 | 0.88; 0.82 |
+| `charger`, `false_conflict`; `calibration_scatter` | 90; 60 | 0.59, after 90 | 0.56; 0.54 | 0.95; 0.92 |
+| `irrigation`, `graded_minority` | 60 | 2.81 | 2.63 | 0.94 |
+| `reversed_mixer`, `graded_minority` | 60 | 7.50 | 7.43 | 0.99 |
+| `reversed_dosing`, `graded_minority` | 60 | 10.65 | 9.05 | 0.85 |
+| `dosing`, `graded_minority` | 60 | 10.28 | 12.01 | Both vary by 2 between evaluations |
+| `delayed_valve`, `graded_minority` | 60 | 5.48 | 5.51 | 1.01 |
+| `volatile_mixer`, `graded_descent` | 60 | 8.44, on seed 1 | 8.38 | 0.99 |
+
+With the guard and the earlier vote, the same seed had 1.56 on honest `heater`, 11.65 on honest `dosing`, 9.30 on attacked `reversed_dosing`, and 1.60 on `freezer` under `veto`. In both versions, honest `heater` is near or below version 0 from round 10 to 25.

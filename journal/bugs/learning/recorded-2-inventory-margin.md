@@ -76,3 +76,16 @@ The votes do [stop an overshoot](recorded-25-shifted-ranges-limit.md) at mean ga
 Those two runs also had this release's adversary bound and learner's check. The change caused [votes-1](votes-1-vote-weights-cause-rollbacks.md) and was reverted, so the step is again the one called "Before".
 
 `test_inventory_keeps_the_margin` in tests/known_issues/test_learning.py is still expected to fail.
+
+## Stricter tail weights
+
+These came after [the tail weights](../../decisions/tail-weights.md), in the loop of [the group's vote](../../decisions/group-dissent.md): 60 rounds on seed 9001, one run each.
+The members' skew has a sampling noise of 0.05, so it exempts some hostile tails by chance.
+
+| | Honest | `graded_descent` |
+|---|---|---|
+| **The product** | 14.16 | 13.56 |
+| No exemption below a skew of 0.07 | | 13.60 |
+| That, with eight axes and tails from 1.1 deviations | 13.88 | 13.45 |
+
+The first is within the noise, and the second lowers the honest gain. Neither was kept.
