@@ -18,8 +18,8 @@ from typing import NamedTuple
 import psutil
 
 SAMPLE_SECONDS = 1.0
-MIN_WAIT_SHARE = 0.3
-MIN_LATENCY_SECONDS = 0.01
+MIN_WAIT_SHARE = 0.35
+MIN_LATENCY_SECONDS = 0.006
 """The mean wait for a time slice. It is under 4 ms beside one busy process, whatever this process's load."""
 MIN_SAMPLE_COUNT = 3
 """Consecutive ones. The start of a few processes on a busy machine often fills one."""
