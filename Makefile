@@ -32,7 +32,7 @@ unit-test: minio
 fault-test: recovery-test model-test campaign-test
 
 recovery-test: default-etcd minio
-	$(call run_pytest,$(BIN),160) -m '(fault or cluster) and not campaign' --ignore $(MODEL_TESTS)
+	$(call run_pytest,$(BIN),200) -m '(fault or cluster) and not campaign' --ignore $(MODEL_TESTS)
 
 # These run in virtual time, so each worker needs only one core.
 model-test: $(INSTALLED)
@@ -42,7 +42,7 @@ campaign-test: minio $(MAINTAINED_ETCD)
 	$(USE_MAINTAINED_ETCD) $(call run_pytest,$(BIN),400) -m campaign
 
 maintained-etcd-test: minio $(MAINTAINED_ETCD)
-	$(USE_MAINTAINED_ETCD) $(call run_pytest,$(BIN),160) -m cluster
+	$(USE_MAINTAINED_ETCD) $(call run_pytest,$(BIN),200) -m cluster
 
 # The tests that exercise libraries, on the oldest version that pyproject.toml allows of each direct dependency.
 lower-bounds-test: default-etcd minio

@@ -24,8 +24,13 @@ The last three runs had failing tests, some of which waited for timeouts.
 ## Two phases
 
 Three runs in a row then failed, each on one test with a timeout. The 32 cores are hyperthreads, so a group's own cores did not isolate it:
-the unit tests and the model schedules saturate their siblings. The cluster suites now run first, on 12, 10 and 10 cores with 1.6 or more for each worker,
+the unit tests and the model schedules saturate their siblings. The cluster suites now run first, on 12, 10 and 10 cores with two or more for each worker,
 and the others follow on all 32. This gives up the goal of 15 minutes for a lower density.
+
+One run with 1.6 cores for each cluster worker passed in 25 minutes: 972 s for the campaigns, 1,106 s for each cluster suite, and then 401 s for the unit tests.
+I had expected the cluster suites to leave half of their cores idle. They used 78%, or 8,600 CPU seconds each, so they now have five workers instead of six.
+
+The walkthrough moved to the campaigns. Its fleet runs at twelve times real time, and with nine workers on eight cores it produced three versions and named no adversary.
 
 ## What limits it
 

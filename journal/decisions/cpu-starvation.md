@@ -71,6 +71,8 @@ and gives its step a second timeout. The leader's heartbeat keeps its interval, 
 | Intervals times 10, from a mean wait of 20 ms | 71, and over 70 |
 | Times 20, also at admission, from 12 ms and until 5 ms; no child processes | 18, 23, 74 |
 | From 10 ms, and until a core idles or 30 s pass without a long wait | 17, 20, 20, 23, 26, 28, 29, 39. The longest single wait was 21 s |
+| After three consecutive samples, and with the gateway's admission at each confirmation | 18, 30, 33, 47 |
+| From 6 ms (chosen) | 6, 8, 9, 10, 13, 15, 15, 15, 16, 16, 16, 28, 42. The longest single wait was 31 s |
 
 The runs were not alternated, and the other load varied. The parts were not measured alone.
 
@@ -78,10 +80,16 @@ The runs were not alternated, and the other load varied. The parts were not meas
 
 - Ending the state once the waits are short. Polling less often shortens them, so processes left it after 5 s, and the congestion returned.
 - Starting it after one sample. Six clusters that start on eight cores triggered it every minute, and their cores never idle. It now takes three consecutive samples.
+- Three samples of 10 ms. A learner's threads exchange the GIL in short time slices, so it stayed at 7 to 9 ms for 20 s after the other processes had slowed down, and the standbys kept computing steps.
 - The ratio of waiting to running time as the signal. It is 3 to 5 on four shared cores, and a thread that runs for 0.1 ms can have 30 beside one busy process. The mean wait per time slice is 1 to 4 ms there, and 15 to 40 ms when starved.
 
 **Not adopted.** `GOMAXPROCS=1` cut etcd's CPU time from 0.54 to 0.37 cores, in one run each. It did not shorten the fault (20, 23 and 28 s against 20, 26 and 29), and would serialize the transfers of a large entry.
 `GOMAXPROCS=2` and `GOGC=400` gained nothing. A higher priority for the step needs a privilege, and a lower one for the others would delay requests on every small machine.
+
+**What limits it.** A new version now takes 5 to 15 s. The slow runs waited for one gateway, whose requests alone need 6% of the core. Beside etcd's leader it gets no more than that,
+and then rarely answers within the probe's 0.5 s. Its profile has no periodic work left to remove.
+
+[recorded-7](../bugs/rounds/recorded-7-cpu-starvation.md) stays open. On this machine, with the threshold of 10 ms, three replicas committed 9, 11, 11 and 15 of 20 rounds beside 12 busy loops, and 2, 3, 3 and 4 beside 24. The earlier code was not run beside them.
 
 **Cost.** While a replica is starved, its requests wait up to 0.2 s longer, and its takeover from a dead leader up to 4 s longer. A stuck step is noticed after 60 s instead of 30.
 
@@ -89,11 +97,11 @@ The runs were not alternated, and the other load varied. The parts were not meas
 
 ### What forcing that state found
 
-A busy CI machine can start the state in any test, so the 298 tests with live clusters ran once with it forced on, nine at a time on eight cores of the same machine.
+A busy CI machine can start the state in any test, so the 298 tests with live clusters ran once with it forced on, nine at a time on eight cores of the same machine. Four failed: two on a late probe, one on a stop's count, and the walkthrough, whose fleet lacked CPU time.
 
 - **A notification can precede its write.** The leader's log often had "the archive has not reached" twice in a row, which is one extended poll of the archiver. By reading, etcd notifies
   its watchers before it ends the transaction, so a preempted etcd serves the archiver's read from the previous revision. Without pacing, such an entry was 0.25 s late and nothing logged it.
   A notification without a new entry is now followed by reads after 0.02 s, 0.04 s and so on. None of the next 464 rounds had the warning.
 - **One late probe decided a replica's state.** `cluster status`, `cluster up` and the checks of `cluster add` gave each process 0.5 s, including a TLS handshake. A host that accepts
   connections now gets 1.5 s. The cost is that a status takes that long while a process is stopped by a signal.
-- **An idle gateway read the archive once a second,** longer than the count of a stop waits for it. That interval now has the bound of the request path.
+- **An idle gateway read the archive once a second,** longer than the count of a stop waits for it. That interval now has the bound of the request path, and the count waits 0.6 s instead of 0.3.

@@ -89,7 +89,7 @@ class StarvationDetector:
         if self._sample_count >= (1 if self._is_starved else MIN_SAMPLE_COUNT):
             self._end_time = now + HOLD_SECONDS
         if now < self._end_time and self._measure_idle_seconds() > _MIN_IDLE_CORE_COUNT * seconds:
-            self._end_time = now
+            self._end_time = -math.inf
         if self._is_starved != (now < self._end_time):
             self._is_starved = now < self._end_time
             if self._is_starved:
