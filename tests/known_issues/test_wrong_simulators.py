@@ -17,9 +17,10 @@ def simulate(name, *overrides):
     return simulate_scenario(load_scenario(DIRECTORY / f"{name}.toml", overrides), 1).report
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-1: the simulator outvotes a quarter")
-def test_a_quarter_of_an_honest_fleet_keeps_the_return_of_a_constant_action():
-    report = simulate("reversed_mixer", "hours=0.1", "environment.options.reversed_share=0.25")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-1: the simulator outvotes a third")
+def test_a_third_of_an_honest_fleet_keeps_the_return_of_a_constant_action():
+    """33 of these 100 devices are reversed."""
+    report = simulate("reversed_mixer", "hours=0.2", "environment.options.reversed_share=0.4")
     (group,) = (group for group in report.groups if group.group == "reverse_acting")
     assert group.final_return > group.thermostat_return - 1
 

@@ -7,6 +7,7 @@ from fleetgrad.config.scenario import load_scenario
 from fleetgrad.learning.defence.group_dissent import (
     GroupDissent,
     compute_mean_vote,
+    compute_vote_limit,
     decode_group_dissent,
     encode_group_dissent,
     find_group_axis,
@@ -19,11 +20,14 @@ from tests.learning.test_inventory_margin import SCENARIO_DIRECTORY
 NEUTRAL_MEMBERS = np.zeros((256, 2))
 
 
-def count_proofs(draw_projections, round_count=720, member_projections=NEUTRAL_MEMBERS, adversary_bound=0):
+def count_proofs(draw_projections, round_count=720, member_projections=NEUTRAL_MEMBERS, adversary_share=0.2):
     """Return the count of rounds with full evidence."""
     rng, evidence, proof_count = np.random.default_rng(0), 0.0, 0
     for _ in range(round_count):
-        evidence = update_evidence(evidence, draw_projections(rng), member_projections, adversary_bound)
+        projections = draw_projections(rng)
+        mean_count = adversary_share * len(projections)
+        limit = compute_vote_limit(len(projections), adversary_share, round(mean_count + 2 * mean_count**0.5))
+        evidence = update_evidence(evidence, projections, member_projections, limit)
         proof_count += GroupDissent(evidence).is_proved
     return proof_count
 
@@ -57,8 +61,21 @@ def test_a_third_proves_its_dissent_within_15_rounds(row_count):
     assert count_proofs(create_sampler(row_count, 1 / 3), round_count=15) > 0
 
 
-def test_rows_within_the_adversary_bound_prove_nothing():
-    assert count_proofs(create_sampler(250, 0.4), adversary_bound=120) == 0
+@pytest.mark.parametrize("adversary_share", [0.3, 0.45])
+def test_larger_share_of_adversaries_proves_nothing(adversary_share):
+    assert count_proofs(create_sampler(250, adversary_share), adversary_share=adversary_share) == 0
+
+
+@pytest.mark.parametrize("honest_count", [21, 48, 80])
+def test_limit_exceeds_an_exact_bound_however_many_honest_rows_are_absent(honest_count):
+    row_count = 20 + honest_count
+    for adversary_share in (20 / row_count, 1.0):
+        assert compute_vote_limit(row_count, adversary_share, adversary_bound=20) > 21
+
+
+def test_limit_covers_adversaries_who_choose_their_slots():
+    """100 hostile and 200 honest rows have a bound of 132: all but the fewest plausible honest rows."""
+    assert compute_vote_limit(300, adversary_share=0.2, adversary_bound=132) > 110
 
 
 def test_opposite_halves_of_a_compromise_prove_nothing():
@@ -95,7 +112,9 @@ def test_state_is_empty_without_dissent_and_otherwise_round_trips():
 
 @pytest.mark.slow
 def test_two_fifths_of_an_honest_fleet_keep_the_return_of_a_constant_action():
-    overrides = ["hours=0.35", "environment.options.reversed_share=0.4"]
+    """Of the scenario's own 100 devices, only a third would be reversed."""
+    overrides = ["hours=0.35", "seed=9002", "environment.options.reversed_share=0.4"]
+    overrides += ["fleet.enrolled_count=1000", "fleet.online_count=1000"]
     scenario = load_scenario(SCENARIO_DIRECTORY / "wrong_simulator" / "reversed_mixer.toml", overrides)
     report = simulate_scenario(scenario, 1).report
     (group,) = (group for group in report.groups if group.group == "reverse_acting")

@@ -1,4 +1,4 @@
-# attack-1: The simulator outvotes an honest group that it lacks (open below 27% of the rows)
+# attack-1: The simulator outvotes an honest group that it lacks (open up to a third of the fleet)
 
 Found by [untuned tasks](../../decisions/untuned-tasks-and-attacks.md). With `reversed_share = 0.4` and no adversary, `reversed_mixer.toml` ended below version 0, with no alert: only a median could overrule the simulator.
 
@@ -8,7 +8,7 @@ Found by [untuned tasks](../../decisions/untuned-tasks-and-attacks.md). With `re
 The scenario's 100 devices are such a case: `reversed_share = 0.4` draws 33 reversed ones, which send 26% to 31% of the rows. Two of four seeds proved their dissent within 30 minutes. The other two stayed at a gain of -1.3, with no alert.
 That gain is over the evaluation's population, of which 41% are reversed. Over those 100 devices it is about 0.5.
 
-`test_a_quarter_of_an_honest_fleet_keeps_the_return_of_a_constant_action` is expected to fail.
+`test_a_third_of_an_honest_fleet_keeps_the_return_of_a_constant_action` is expected to fail.
 
 The proof also takes time, during which the simulator harms the group. On a live cluster with 1,000 devices, `reversed_share = 0.45` and a failover at version 10, the correction reached 1 at version 21.
 The gain was -2.14 at version 16, -0.45 at version 29, and 4.32 at version 49, where the run ended.

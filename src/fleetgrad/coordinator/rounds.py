@@ -36,7 +36,6 @@ from fleetgrad.coordinator.state import State
 from fleetgrad.coordinator.surplus import select_unsampled_rows
 from fleetgrad.learning.interface import GradientBatch, IncrementalLearner, Learner, StepContext, StepResult
 from fleetgrad.policy.quantizer import decode_gradients
-from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.protocol.messages import OutcomeCode
 
@@ -191,15 +190,16 @@ def create_step_context(committed: CommittedState) -> StepContext:
 
 
 def create_gradient_batch(
-    spec: PolicySpec, selection: Selection, values: RowValues | None = None
+    state: State, selection: Selection, values: RowValues | None = None
 ) -> GradientBatch:
-    rows = selection.rows
+    rows, spec = selection.rows, state.spec
     return GradientBatch(
         gradients=values.gradients if values else decode_gradients(spec, [row.gradient for row in rows]),
         base_versions=np.array([row.base_version for row in rows], np.int64),
         agent_indexes=np.array([row.agent_index for row in rows], np.int64),
         adversary_bound=selection.adversary_bound,
         whitened_rows=values.whitened_rows if values else None,
+        adversary_share=state.config.max_adversary_fraction / max(selection.participation, 1e-9),
     )
 
 
@@ -240,7 +240,7 @@ def _compute_step(
     filtered_agents: frozenset[int] = frozenset()
     for attempt in range(_MAX_REFILL_COUNT + 1):
         values = early_rows.merge_rows(state.head_index, selection.rows) if early_rows else None
-        batch = create_gradient_batch(state.spec, selection, values)
+        batch = create_gradient_batch(state, selection, values)
         result = learner.compute_step(create_step_context(committed), batch)
         has_shortage = _find_shortage_after_filter(state, selection, result)
         if not (has_shortage and refill_rows) or attempt == _MAX_REFILL_COUNT:

@@ -42,6 +42,8 @@ class GradientBatch:
     """With high probability, at most this many rows are adversarial. Less than half of the rows."""
     whitened_rows: FloatArray | None = None
     """`RowSpace.whiten_rows` of `gradients`, if the caller already has it."""
+    adversary_share: float = 1.0
+    """The adversaries' mean share of the rows, if they use every slot. `adversary_bound` also limits it."""
 
 
 class RowSpace(NamedTuple):

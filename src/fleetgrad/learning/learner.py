@@ -20,6 +20,7 @@ from fleetgrad.learning.defence.concentration import RULE_NAME
 from fleetgrad.learning.defence.coverage import compute_separability
 from fleetgrad.learning.defence.group_dissent import (
     GroupDissent,
+    compute_vote_limit,
     encode_group_dissent,
     find_group_axis,
     update_evidence,
@@ -109,7 +110,7 @@ class NaturalGradientLearner:
             scales = compute_unit_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
             correction = 0.0
             if self._simulator.mode.moves_policy and self._config.fleet_weight:
-                group = _update_group_dissent(reference, rows, scales, batch.adversary_bound)
+                group = _update_group_dissent(reference, batch, rows, scales)
                 correction = (
                     1.0 if group.is_proved else self._update_correction(reference, batch, rows, scales)
                 )
@@ -281,12 +282,13 @@ def _find_median_version(base_versions: IntArray) -> int:
 
 
 def _update_group_dissent(
-    reference: Reference, rows: FloatArray, scales: FloatArray, adversary_bound: int
+    reference: Reference, batch: GradientBatch, rows: FloatArray, scales: FloatArray
 ) -> GroupDissent:
     axes, evidence = reference.group_axes, reference.group_dissent.evidence
     if reference.group_dissent.block_index == reference.context.block_index:  # a new block has no axis yet
         projections = rows @ axes.T * scales[:, None]
-        evidence = update_evidence(evidence, projections, reference.encoded_rows @ axes.T, adversary_bound)
+        limit = compute_vote_limit(len(rows), batch.adversary_share, batch.adversary_bound)
+        evidence = update_evidence(evidence, projections, reference.encoded_rows @ axes.T, limit)
     sample = slice(None, None, -(-len(rows) // MAX_SAMPLE_COUNT))
     axis = find_group_axis(rows[sample] * scales[sample, None], axes[1], reference.group_axis)
     state = GroupDissent(evidence, reference.context.block_index)

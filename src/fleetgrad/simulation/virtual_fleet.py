@@ -84,7 +84,7 @@ class VirtualFleet:
         archive, trainer = self._archive, self._trainer
         # Members are enrolled in order, and agent indexes start at 1.
         candidates = [c for c in candidates if not trainer.is_adversary(c.agent_index - 1)]
-        honest = create_gradient_batch(archive.state.spec, select_candidates(archive, candidates).open_slots)
+        honest = create_gradient_batch(archive.state, select_candidates(archive, candidates).open_slots)
         adversary_jobs.sort(key=lambda routed: (routed.job.member_index, routed.number))
         jobs = [routed.job for routed in adversary_jobs]
         rng = np.random.default_rng([trainer.scenario.seed, archive.state.round_index, 1])

@@ -7,6 +7,7 @@ Invariant: the evidence has a positive drift only while that mean exceeds the ad
 which proves that honest devices dissent. Full evidence sets the correction to one, which also alerts.
 """
 
+import math
 import struct
 from typing import NamedTuple
 
@@ -15,14 +16,15 @@ import numpy as np
 from fleetgrad.arrays import FloatArray
 from fleetgrad.learning.defence.majority import decode_step, encode_step
 
-_MIN_AGREEMENT = 0.2
+_MIN_AGREEMENT = 0.25
 """A dissenting row has at least this cosine with the group's axis."""
 _MIN_OPPOSITION = 0.04
 """And this cosine against the simulator's change. A group that the season sets apart is orthogonal to it."""
-_MIN_SHARE_LIMIT = 0.27
-"""A fifth of the devices sends up to a quarter of the rows, because honest ones are sometimes late."""
+_HONEST_VOTE_SHARE = 0.06
+"""Adversaries choose the axis, and can find one for which a few honest rows vote."""
+_MIN_AXIS_SHARE = 0.135
 _EVIDENCE_RATE = 1 / 15
-"""Per vote beyond the limit. Full evidence is a likelihood ratio of e^6 for a share of 0.31 against 0.23."""
+"""Per vote beyond the limit. A higher rate lets the sampling noise of 40 rows give full evidence."""
 _EVIDENCE_CHANGE_RANGE = (-0.4, 0.2)
 """In one round. A step that was too long makes a whole fleet dissent, but only for a few rounds."""
 _AXIS_DECAY = 0.5
@@ -60,14 +62,25 @@ def compute_mean_vote(projections: FloatArray) -> float:
     return float((projections > limits).all(axis=1).mean() - (projections < -limits).all(axis=1).mean())
 
 
+def compute_vote_limit(row_count: int, adversary_share: float, adversary_bound: int) -> float:
+    """Return a count of votes above the adversaries' mean count of rows, however few honest rows arrive.
+
+    Adversaries who choose their slots exceed `adversary_share`. The bound then covers them, with an allowance
+    for sampling noise that is larger than its square root.
+    """
+    mean_count = min(adversary_share * row_count, adversary_bound)
+    return max(
+        mean_count + _HONEST_VOTE_SHARE * (row_count - mean_count),
+        adversary_bound - math.sqrt(adversary_bound),
+    )
+
+
 def update_evidence(
-    evidence: float, projections: FloatArray, member_projections: FloatArray, adversary_bound: int
+    evidence: float, projections: FloatArray, member_projections: FloatArray, limit: float
 ) -> float:
     """Add one round's votes. Those that the members also cast are no dissent: the simulator follows them."""
     row_count = len(projections)
     share = compute_mean_vote(projections) - max(compute_mean_vote(member_projections), 0)
-    # The bound is over two standard deviations above the adversaries' mean count, and the limit over one.
-    limit = max(_MIN_SHARE_LIMIT * row_count, adversary_bound - adversary_bound**0.5)
     change = np.clip(_EVIDENCE_RATE * (share * row_count - limit), *_EVIDENCE_CHANGE_RANGE)
     return float(np.clip(evidence + change, 0, 1))
 
@@ -86,6 +99,6 @@ def find_group_axis(unit_rows: FloatArray, opposition: FloatArray, axis: FloatAr
         other_norms = np.sqrt(np.maximum(total @ total - weights * (2 * products - weights), 1e-9))
         cosines = (products - weights) / other_norms
         weights = is_opposed * (cosines / (2 * _MIN_AGREEMENT)).clip(0, 1) ** 2
-    if np.mean(is_opposed & (cosines > _MIN_AGREEMENT)) < _MIN_SHARE_LIMIT / 2:
+    if np.mean(is_opposed & (cosines > _MIN_AGREEMENT)) < _MIN_AXIS_SHARE:
         return None
     return np.asarray(_AXIS_DECAY * axis + weights @ unit_rows / len(unit_rows))
