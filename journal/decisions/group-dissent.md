@@ -31,6 +31,24 @@ Once the group is trained, the policy's change is its own. So the second axis tu
 **Wrong guess:** that the scenario's own seed was typical. In `simulate`, seeds 1 and 9001 gain 4.36 and 4.49 at minute 15, and 9001 reaches 7.75. On 9002 and 9003 the group's votes are 26% to 29% of the rows, and the gain stays at -1.3.
 On 9002, a round has 10.7 votes, and 20 adversaries would have 10 slots. No lower limit separates those, so [attack-1](../bugs/learning/attack-1-simulator-outvotes-a-group.md) stays open there. With 1,000 devices, that seed has its proof at version 17.
 
+## The limit
+
+The figures above, and those on other tasks, used a limit of 27% of the rows and a cosine of 0.2. **Wrong guess:** that a fifth of the devices never sends more, unless the adversary bound shows it.
+A review by another model refuted that. With windows of one round the bound is exact, and with a quarter of the honest rows absent, 20 white-box adversaries were 29% of the rows.
+They proved a dissent on `volatile_mixer` in 6 rounds, and its retained gain fell from 0.97 to 0.54. Their choice of axis also collected about four honest votes a round.
+
+The limit is now the coordinator's expected count of hostile rows, plus 6% of the others, and the cosine is 0.25. In five runs of that attack, with up to 40% of the honest rows absent, the evidence peaked at 0.54.
+At 29% to 33% of the rows, it still held the median's correction near 0.5 in two of them, with retained gains of about 0.9 and 0.96.
+
+The price is a slower proof near the limit. These are runs of `simulate` with `reversed_share = 0.4`:
+
+| Devices; seed | Above version 0 from minute | Last gain, of 7.9 |
+|---|---|---|
+| 100, of which 33 are reversed; 1, 9001, 9003 | 25, 40, 60 | 7.71, 7.67 and 1.71 after an hour |
+| 1,000; 9002, which was used for tuning | 15 | 5.33 at minute 21 |
+| 1,000; 9004 | 10 | 7.57 at minute 30 |
+| 3,000; 9005 | 10 | 7.23 at minute 30 |
+
 ## The guard
 
 It pulled back the episodes that the simulator rated far below version 0. That is also the group about which the simulator is wrong. Its direction was not shrunk, so it could exceed the majority's.

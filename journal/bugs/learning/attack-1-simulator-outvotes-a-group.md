@@ -5,7 +5,7 @@ Found by [untuned tasks](../../decisions/untuned-tasks-and-attacks.md). With `re
 **Fix.** [A group's vote](../../decisions/group-dissent.md) overrules it once the dissent exceeds any coalition's share of the rows.
 
 **Open.** A fifth of the devices, always on time, sends up to a quarter of the rows, and can dissent in the same way against a season that the fleet is not in. So a group near that size is still outvoted.
-The scenario's 100 devices are such a case: `reversed_share = 0.4` draws 33 reversed ones, which send 26% to 31% of the rows. Two of four seeds proved their dissent within 30 minutes. The other two stayed at a gain of -1.3, with no alert.
+The scenario's 100 devices are such a case: `reversed_share = 0.4` draws 33 reversed ones, which send 26% to 31% of the rows. Three seeds stayed near a gain of -1.4, with no alert, until minutes 25, 40 and 60.
 That gain is over the evaluation's population, of which 41% are reversed. Over those 100 devices it is about 0.5.
 
 `test_a_third_of_an_honest_fleet_keeps_the_return_of_a_constant_action` is expected to fail.
