@@ -108,12 +108,19 @@ def test_round_with_too_few_rows_waits_for_more(tmp_path):
 
 
 def test_leader_prepares_the_rows_of_a_large_round_once_and_survives_a_failure(tmp_path, monkeypatch):
-    replica, pulls = Replica(tmp_path / "archive.sqlite", round_seconds=0.6), []
+    """Round 1 becomes due only after its early pull, so no delay of this process can skip that pull."""
+    replica, pulls = Replica(tmp_path / "archive.sqlite", round_seconds=3600), []
     monkeypatch.setattr(service, "MIN_EARLY_ROUND_SIZE", 1)
-    monkeypatch.setattr(service, "EARLY_PULL_SHARE", 0.7)
+    monkeypatch.setattr(service, "EARLY_PULL_SHARE", 1.0)
+
+    def make_round_due():
+        monkeypatch.setattr(service, "EARLY_PULL_SHARE", 0.0)  # round 2 must not replace `prepared_versions`
+        replica._follower.clock.set_close_time(1, time.monotonic())
 
     async def collect_candidates(state, suspected_urls, is_early=False):
         pulls.append((state.round_index, is_early))
+        if pulls[-1] == (1, True):
+            asyncio.get_running_loop().call_later(0.4, make_round_due)  # time for a second early pull
         for client in replica.coordinator.clients if is_early else ():
             client.submit(client.create_submission())
         return replica.coordinator.list_candidates()
