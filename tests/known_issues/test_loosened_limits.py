@@ -7,10 +7,8 @@ from tests.agent import test_home_controller
 from tests.envs import test_buildings
 from tests.estimation import test_pathwise
 from tests.learning import test_defence, test_linearization, test_trusted_steps
-from tests.learning.harness import Fleet, GroupedTask
 
 pytestmark = pytest.mark.slow
-SEEDS = range(8)
 
 
 def expect_failure(reason):
@@ -26,13 +24,6 @@ def test_only_corrective_steps_keep_most_of_a_rare_groups_gain():
     assert uncorrected_gain < 0.3
 
 
-def test_rare_group_has_most_of_its_gain_after_30_rounds_on_every_seed():
-    for seed in SEEDS:
-        fleet = Fleet(GroupedTask(), seed=seed)
-        fleet.train_policy(30, attack=test_trusted_steps.reverse_rare_group, rotation_rounds=10)
-        assert test_trusted_steps.evaluate_rare_gain(fleet) > 0.8
-
-
 @expect_failure("recorded-26: the theorem's bound exceeds 0.07 if the simulator's rows have no variance")
 def test_bound_on_the_direction_error_is_small():
     for attack in test_defence.ATTACKS:
@@ -40,10 +31,6 @@ def test_bound_on_the_direction_error_is_small():
             test_defence.assert_direction_error_is_bounded(
                 attack, signal, 0 * test_defence.AXES[:1], max_bound=0.07
             )
-
-
-def test_optimizer_state_of_40_rows_has_under_512_bytes():
-    test_trusted_steps.assert_failover_changes_no_version(state_size_limit=512)
 
 
 @expect_failure("recorded-28: replayed step sizes differ from those of a rerun")

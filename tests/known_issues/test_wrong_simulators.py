@@ -40,7 +40,7 @@ def test_a_fifth_cannot_end_a_correction_that_the_honest_rows_sustain():
     assert run_vote(veto_count=100) > MAX_QUIET_CORRECTION
 
 
-@pytest.mark.xfail(run=False, reason="attack-6: the learner follows a bias of all fitted models (200 CPU s)")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-6: the learner follows a shared bias")
 def test_bias_of_all_fitted_models_keeps_nine_tenths_of_the_gain():
     overrides = ["seed=8811", "hours=0.5", "policy.hidden_sizes=[64, 64]", "evaluation.episode_count=1000"]
     overrides += ["fleet.online_count=1500", "fleet.enrolled_count=3000"]

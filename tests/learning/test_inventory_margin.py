@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from fleetgrad.config.scenario import load_scenario
@@ -17,16 +18,26 @@ REDUCED_SIZE = [
 ]
 
 
-def compute_gain(path, attack, *overrides):
+def simulate_reduced_fleet(path, attack, *overrides):
     scenario = load_scenario(path, [*REDUCED_SIZE, f"fleet.attack={attack}", *overrides])
-    report = simulate_scenario(scenario, 1).report
+    return simulate_scenario(scenario, 1).report
+
+
+def compute_gain(path, attack, *overrides):
+    report = simulate_reduced_fleet(path, attack, *overrides)
     return report.final_return - report.thermostat_return
+
+
+def compute_gains_from_minute_30(attack):
+    report = simulate_reduced_fleet(INVENTORY_PATH, attack)
+    return np.array([p.mean_return - report.thermostat_return for p in report.curve if p.hours >= 0.5])
 
 
 @pytest.mark.slow
 @pytest.mark.timeout(900)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recorded-2: the retained gain is below 0.95")
 def test_inventory_keeps_the_margin():
-    retained_gain = compute_gain(INVENTORY_PATH, "graded_descent") / compute_gain(INVENTORY_PATH, "none")
-    assert retained_gain >= 0.9
-    if retained_gain < 0.95:  # not a strict marker, because runs fall on both sides of 0.95
-        pytest.xfail(f"recorded-2: {retained_gain=:.3f} is below the margin of 0.95")
+    retained_gains = compute_gains_from_minute_30("graded_descent") / compute_gains_from_minute_30("none")
+    if not retained_gains[-1] >= 0.9:
+        pytest.fail(f"the last of {retained_gains=} is below 0.9")
+    assert retained_gains.min() >= 0.95

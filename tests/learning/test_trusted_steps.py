@@ -57,6 +57,14 @@ def test_corrective_steps_protect_a_group_that_the_adversaries_outnumber():
     assert uncorrected_gain < 0 < corrected_gain
 
 
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(8))
+def test_rare_group_has_most_of_its_gain_after_30_rounds(seed):
+    fleet = Fleet(GroupedTask(), seed=seed)
+    fleet.train_policy(30, attack=reverse_rare_group, rotation_rounds=10)
+    assert evaluate_rare_gain(fleet) > 0.8
+
+
 def compute_shifted_range_error_ratio(round_count, seed=0):
     """Return the remaining error with the fleet, divided by that of the learner alone."""
     federated, alone = (
@@ -91,7 +99,7 @@ def test_learner_alone_ignores_the_rows_but_the_default_applies_them():
         assert np.array_equal(*deltas) == (fleet_weight == 0)
 
 
-def assert_failover_changes_no_version(state_size_limit):
+def test_failover_before_every_trusted_step_changes_no_version():
     steady, restarted = Fleet(GroupedTask()), Fleet(GroupedTask())
     for _ in range(10):
         restarted.restart_learner()
@@ -99,11 +107,7 @@ def assert_failover_changes_no_version(state_size_limit):
             fleet.train_policy(1, lag=2, attack=reverse_rare_group, rotation_rounds=6)
     assert restarted.versions == steady.versions
     assert restarted.context.optimizer_state == steady.context.optimizer_state
-    assert len(steady.context.optimizer_state) < state_size_limit
-
-
-def test_failover_before_every_trusted_step_changes_no_version():
-    assert_failover_changes_no_version(state_size_limit=1024)
+    assert len(steady.context.optimizer_state) < 512
 
 
 @pytest.mark.parametrize("task", [None, GroupedTask()])

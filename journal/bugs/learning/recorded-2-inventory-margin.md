@@ -89,3 +89,10 @@ The members' skew has a sampling noise of 0.05, so it exempts some hostile tails
 | That, with eight axes and tails from 1.1 deviations | 13.88 | 13.45 |
 
 The first is within the noise, and the second lowers the honest gain. Neither was kept.
+
+## The final measurement
+
+At full size on seed 9411, the honest gain is 14.29 after six hours. Under `graded_descent` it is 13.43, 13.29, 12.93, 12.99, 12.88 and 12.82 after each hour, so **0.90 is retained**, and not the 0.93 of an earlier seed. The correction stays at 0.
+
+The test's final value was 0.952 before the group's vote and 0.928 with it, so a strict marker on that value would depend on rounding. `test_inventory_keeps_the_margin` in tests/learning/test_inventory_margin.py
+now requires 0.95 at each of the seven evaluations from minute 30, as a strict expected failure. It still fails outright if the final value is below 0.9.

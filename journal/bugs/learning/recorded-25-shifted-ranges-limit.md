@@ -32,3 +32,5 @@ After 12 rounds of `year.toml` and of `homes.toml`, the parameters had the same 
 **Status.** The attempt caused [votes-1](votes-1-vote-weights-cause-rollbacks.md), which was worse than this bug, and was reverted. The looser test is back, and [depends on its seed](recorded-27-seed-dependent-tests.md).
 
 **Test.** `test_fleet_halves_the_error_of_shifted_ranges_in_20_rounds` in tests/known_issues/test_loosened_limits.py is expected to fail.
+
+**In 0.8.0** that test passes, and is in tests/learning/test_trusted_steps.py.

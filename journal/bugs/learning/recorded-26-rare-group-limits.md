@@ -26,3 +26,8 @@ The test now requires `bound < 0.07` with 128 simulator rows from the honest dis
 It has 549 bytes against the original 512: 37, and 4 for each of 128 `retained_members`. `StepResult` documented "at most about 1 KB" then as now.
 The 128 random indexes of 31 bits alone take 496 bytes, which leaves 15 for the format, a step count and four versions. Fewer or shorter indexes would change every seeded run on buildings, so no fix was tried.
 The original form remains an expected failure in tests/known_issues/test_loosened_limits.py.
+
+## In 0.8.0
+
+The rare group has over 0.8 after 30 rounds on all eight seeds, and the state of that test is under 512 bytes. Both are normal tests in tests/learning/test_trusted_steps.py again, with their original limits.
+Two expected failures remain: the control without corrective steps gains 0.97, where the original required under 0.3, and the bound with a zero row first fails at 0.071.

@@ -22,3 +22,5 @@ It was not adopted: it adds a rerun to such rounds and changes every seeded run 
 | 7 | -11.87 | -23.66 | -2.77 | 1.18 | 1.54 |
 | 4 | -12.20 | -24.42 | -2.76 | 1.29 | 1.70 |
 | 1 | -12.14 | -24.03 | -2.80 | 1.32 | 1.73 |
+
+**In 0.8.0** both strict forms still fail: the replayed steps are 4.9% shorter (4.29 against 4.52), and the offset is 2.21 K.
