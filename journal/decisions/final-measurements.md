@@ -20,8 +20,8 @@ Honest runs had priority, and attacked ones were stopped early, so that more cas
 | `homes` | 0.79 | 1.21 | 1.21 | 1.23 | | | |
 | `homes`, `graded_discomfort` | | 1.20 | 1.21 | | | | |
 
-These precede [the group's vote](group-dissent.md). Four were repeated with that vote, at its first limit of 27%. `year` under `graded_minority` for 1 hour and `programme` under `calibration_reversal` for 1.25 hours had identical curves.
-At hour 1, honest `programme` had 1.68 against 1.71, and 1.59 against 1.60 under `graded_descent`. No run has the vote's final limit.
+These precede [the group's vote](group-dissent.md). Four were repeated with that vote, at its first limit of 27% and without the guard. `year` under `graded_minority` for 1 hour and `programme` under `calibration_reversal` for 1.25 hours had identical curves.
+At hour 1, honest `programme` had 1.68 against 1.71, and 1.59 against 1.60 under `graded_descent`. No run has the vote's final limit, or both the vote and the guard.
 
 **Wrong guess:** that `graded_descent` was the strongest attack on `fabric`. An earlier calibration had kept 0.96 under `calibration_reversal`, so that run came last and had only 1.5 hours.
 It has the lowest share of all, 0.82 and once 0.78, with a mean `range_error` of 0.08. So it hides the alert ([calibration-2](../bugs/learning/calibration-2-fifth-decides-the-alert.md)).
