@@ -91,3 +91,8 @@ The same cluster ran again 37 minutes later, with the batched gateway and a stor
 | Two cores, 4,000 and 8,000 offered | 1,529 and 1,798 | Every round committed, but late. The peak of two cores was not measured, and the fleet grows with the offered rate |
 
 The benchmark had two faults. It divided by the time between closes, so one round before a stall showed 2,843 a second. And it assumed that agent indexes follow the order of enrolment, which no longer holds above 100,000 devices.
+
+## The one-machine figures that left the manual
+
+They combine the two runs above, with 1,500,000 online and three replicas on 10 shared cores: 19 of 19 rounds, a fetch p99 of 0.11 s with a confirmation every 0.06 s, and 0.43 s from close to acknowledgement.
+The five machines confirmed every 0.1 s, and used a median of 3 cores each. During their storm, commands took up to 3.8 s, and a scrape 7.2 s.
