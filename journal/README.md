@@ -71,7 +71,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [free-text-in-events](decisions/free-text-in-events.md): Text in an events file is harmless only if a closed grammar explains it
 - [gateway-request-path](decisions/gateway-request-path.md): The gateway caches catch-ups and keys, draws slots on arrays, and still decides one request at a time
 - [generated-fleet](decisions/generated-fleet.md): Test the target size with lightweight devices on the agent's own planner, beside real agents
-- [group-dissent](decisions/group-dissent.md): A group that exceeds any coalition overrules the simulator, and the guard is deleted
+- [group-dissent](decisions/group-dissent.md): A group that exceeds any coalition overrules the simulator
 - [hedged-submissions](decisions/hedged-submissions.md): Submissions that are sent to a dead replica
 - [homes](decisions/homes.md): Homes with staged equipment
 - [hung-supervisor](decisions/hung-supervisor.md): A hung supervisor was not restarted

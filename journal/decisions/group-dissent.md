@@ -1,4 +1,4 @@
-# A group that exceeds any coalition overrules the simulator, and the guard is deleted
+# A group that exceeds any coalition overrules the simulator
 
 It narrows attack-1, and closes attack-2.
 
@@ -61,7 +61,9 @@ It pulled back the episodes that the simulator rated far below version 0. That i
 | `freezer`, `graded_descent` | | 1.65 | 1.69 |
 | `charger`, `false_conflict`, seed 8811, 72 rounds | | 0.51 | 0.54 |
 
-The tail weights have taken over its job, so it is deleted.
+**Wrong guess:** that the tail weights had taken over its job. We deleted it, and those runs were too short. In `simulate` on seed 8811, `freezer` under `graded_descent` then fell from 1.39 at minute 30 to **-3.10** at minute 90, with -27.7 for the upright freezers.
+With the guard, times one minus the evidence, it stayed between 0.86 and 1.54 and ended at 1.43, where the honest run has 1.95. So the guard is back. It acts only above a correction of 0.5, because below that it delayed a takeover's alert beyond 20 rounds on one seed.
+**The figures of "The limit" and "Encoded members" were measured without the guard**, which costs the honest `reversed_mixer` about a tenth of its gain.
 
 ## Encoded members
 
@@ -72,4 +74,9 @@ The last three gain 8.39 to 8.42 after 0.6 hours, against an honest 8.42. Seed 8
 ## Tests that changed
 
 `test_takeover_raises_a_lasting_alert_and_devices_refuse_its_policy` required a gain above 0.75, or refusal, exactly 10 rounds after the alert. Every takeover passes through gains near zero for 3 to 5 rounds, which devices accept.
-On seed 2 the learner now holds out longer after the alert, and the tenth round has -0.2. With ranges, the test now requires 20 rounds of alert, the old condition after them, and in every round a gain above -1 or an acting share of at most 0.1.
+Without the guard, seed 2 had -0.2 in that round, so the test was changed for a while: 20 rounds of alert, and in each a gain above -1 or an acting share of at most 0.1.
+With the guard, the original test passes and is restored. The added condition fails on two of eight seeds, where a device acts in 21% and 26% of its episodes at gains of -1.5 and -3.1. The test's result thus depends on when a takeover crosses zero.
+
+## A division by zero
+
+A review found that the weighted mean divided by 1e-30 once every row had a weight of 1e-8, which 19 identical rows of 42 caused. The step overflowed. The divisor is now at least 0.001.

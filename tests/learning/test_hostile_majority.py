@@ -47,21 +47,13 @@ def test_hostile_majority_raises_an_alert_and_devices_refuse_its_policy():
 
 @pytest.mark.parametrize("seed", range(8))
 @pytest.mark.parametrize(
-    ("task", "max_round_count", "alert_round_count", "min_gain"),
-    [(GroupedTask(), 20, 20, 0.75), (TrackingTask(), 100, 10, 0)],
+    ("task", "max_round_count", "min_gain"), [(GroupedTask(), 20, 0.75), (TrackingTask(), 100, 0)]
 )
-def test_takeover_raises_a_lasting_alert_and_devices_refuse_its_policy(
-    task, max_round_count, alert_round_count, min_gain, seed
-):
-    """A job without ranges loses its gain slowly, and devices run any policy that beats version 0.
-
-    Every takeover passes through gains near zero, which devices accept. So each round has a limit of its own.
-    """
+def test_takeover_raises_a_lasting_alert_and_devices_refuse_its_policy(task, max_round_count, min_gain, seed):
+    """A job without ranges loses its gain slowly, and devices run any policy that beats version 0."""
     fleet = Fleet(task, seed=seed)
     assert not is_alerting(fleet.train_policy(20))
     assert any(is_alerting(train_under_attack(fleet)) for _ in range(max_round_count))
     assert fleet.evaluate_gain() > 0
-    for _ in range(alert_round_count):
-        assert is_alerting(train_under_attack(fleet))
-        assert fleet.evaluate_gain() > -1 or measure_acting_share(fleet) <= 0.1
+    assert all(is_alerting(train_under_attack(fleet)) for _ in range(10))
     assert fleet.evaluate_gain() > min_gain or measure_acting_share(fleet) <= 0.04

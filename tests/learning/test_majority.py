@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from fleetgrad.learning.defence.concentration import NormFilter
+from fleetgrad.learning.defence.guard import compute_harm_weights
 from fleetgrad.learning.defence.majority import predict_medians, update_correction
 from fleetgrad.learning.defence.monitor import check_version
 from fleetgrad.learning.optimizer.state import OptimizerState
@@ -100,6 +101,11 @@ def test_episode_that_fails_only_under_the_new_version_counts_against_it(failing
 def test_only_a_majority_raises_the_norm_bound_up_to_its_maximum(long_count, norm, expected):
     norms = np.where(np.arange(100) < long_count, norm, 1.0)
     assert NormFilter(2, 1, 1, max_honest_norm=20).compute_bound(norms) == expected
+
+
+def test_guard_selects_only_losses_far_beyond_the_typical_loss():
+    losses = np.append(np.linspace(4, 6, 90), np.full(10, 40))
+    np.testing.assert_array_equal(compute_harm_weights(-1 - losses, np.full(100, -1.0)), losses > 6)
 
 
 def test_state_keeps_the_format_of_release_0_7_until_the_log_format_is_upgraded():

@@ -5,6 +5,7 @@ import pytest
 
 from fleetgrad.learning.defence.aggregate import WeightingBasis, aggregate_rows, compute_unit_scales
 from fleetgrad.learning.defence.majority import MajorityState, decode_majority_state, encode_majority_state
+from fleetgrad.learning.defence.tails import TailWeights
 
 DISPLACEMENT, HARM = np.eye(2, 160, dtype=np.float32)
 HARMED_ROWS, HOSTILE_ROWS = slice(20), slice(20, 52)
@@ -79,3 +80,12 @@ def test_equal_rows_and_an_unchanged_policy_keep_their_weights(scales):
 def test_vote_is_committed():
     state = MajorityState(0.75, 0.5, 0.25, 3)
     assert decode_majority_state(encode_majority_state(state))[:-1] == state[:-1]
+
+
+def test_direction_stays_within_the_unit_ball_if_every_row_loses_its_weight(monkeypatch):
+    rng, weights = np.random.default_rng(0), TailWeights(*np.full((2, 42), 1e-8, np.float32))
+    monkeypatch.setattr("fleetgrad.learning.defence.aggregate.compute_tail_weights", lambda *_: weights)
+    rows, member_rows = draw_rows(rng, 42), draw_rows(rng, 64) / 13
+    basis = WeightingBasis(DISPLACEMENT[None], member_rows, 10, member_rows)
+    aggregate = aggregate_rows(rows, compute_unit_scales(rows), basis, rng)
+    assert np.linalg.norm([aggregate.direction, aggregate.majority_direction], axis=1).max() <= 1

@@ -178,6 +178,9 @@ class NaturalGradientLearner:
         fleet_step_size, step_size = self._compute_step_sizes(
             reference, kept_share * len(batch.base_versions), base_version
         )
+        aggregate = aggregate._replace(
+            majority_direction=aggregate.majority_direction + reference.guard_direction
+        )
         majority_gain = min(_MAX_MAJORITY_STEP_FRACTION * self._config.step_size / step_size, 1)
         majority_gain *= aggregate.tail_weights.step_fraction
         proposal = reference.step_rule.propose_step(

@@ -12,7 +12,8 @@ from fleetgrad.learning.defence.aggregate import WeightingBasis, compute_unit_sc
 from fleetgrad.learning.defence.concentration import NormFilter
 from fleetgrad.learning.defence.displacements import compute_displacements, list_anchors
 from fleetgrad.learning.defence.group_dissent import decode_group_dissent
-from fleetgrad.learning.defence.majority import decode_majority_state
+from fleetgrad.learning.defence.guard import compute_harm_weights, compute_repair_gradient
+from fleetgrad.learning.defence.majority import MAX_QUIET_CORRECTION, decode_majority_state
 from fleetgrad.learning.defence.monitor import RECOVERY_VERSIONS, check_version
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.modes import CheckPlan
@@ -99,6 +100,19 @@ class Reference:
 
         That is the change since the first version, or as far as the simulator is overruled, its direction.
         """
+        self.guard_direction = np.zeros_like(self.probe)
+        if correction > MAX_QUIET_CORRECTION:  # below it, the trusted direction repairs a harm
+            episodes, first_episodes = (
+                simulator.get_episodes(policy, episode_seed, calibration) for policy in (parent, first)
+            )
+            harm_weights = compute_harm_weights(episodes.returns, first_episodes.returns)
+            if harmed_share := float(harm_weights.mean()):
+                gradient = compute_repair_gradient(
+                    self.states, episodes, harm_weights, simulator.get_parameters(first), rng
+                )
+                # The simulator also rates a group as harmed if it is wrong about that group.
+                gain = harmed_share * (1 - self.group_dissent.evidence)
+                self.guard_direction = gain * self._convert_to_rows(gradient[None])[0]
         # Equal members and devices must have equal rows, so the members get the encoding's noise too.
         payloads = map(partial(encode_gradient, self.basis.spec, rng=rng.spawn(1)[0]), gradients)
         self.encoded_rows = self._convert_to_rows(decode_gradients(self.basis.spec, list(payloads)))

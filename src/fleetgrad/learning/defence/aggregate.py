@@ -12,6 +12,8 @@ from fleetgrad.learning.defence.tails import TailWeights, compute_tail_weights
 
 MAX_SAMPLE_COUNT = 384
 """A larger round estimates its covariance from a random sample of its rows."""
+_MIN_TOTAL_WEIGHT = 1e-3
+"""Every row can lose its weight, and a float32 sum with the row count then rounds to zero."""
 
 
 class WeightingBasis(NamedTuple):
@@ -92,7 +94,8 @@ def aggregate_rows(
             covariance = covariance.apply_weights(coalition_weights[sample])
 
     def compute_mean(weights: FloatArray) -> FloatArray:
-        return np.asarray((weights * scales / (weights.sum() + len(rows) - len(indexes) + 1e-30)) @ rows)
+        total_weight = max(weights.sum() + len(rows) - len(indexes), _MIN_TOTAL_WEIGHT)
+        return np.asarray((weights * scales / total_weight) @ rows)
 
     mean = compute_mean(coalition_weights * drift_weights)
     coalition_fraction = 1 - float(unexplained_weights.mean())

@@ -24,7 +24,7 @@ def list_anchors(context: StepContext, first_version: int) -> list[Coefficients]
     return list(map(context.history.get_coefficients, sorted(versions)))
 
 
-def _sample_episode_states(
+def sample_episode_states(
     states: States, episodes: SampledEpisodes, episode_weights: FloatArray, rng: np.random.Generator
 ) -> tuple[States, IntArray]:
     """Return a weighted sample of the episodes' states under the policy of `states`, and their episodes."""
@@ -61,7 +61,7 @@ def compute_displacements(
     excess_losses = np.fmax(losses.max(axis=0) - _MIN_LOSS * np.nanstd(episodes.returns), 0)
     if not excess_losses.any():
         return displacements
-    regressed, episode_indexes = _sample_episode_states(states, episodes, excess_losses**2, rng)
+    regressed, episode_indexes = sample_episode_states(states, episodes, excess_losses**2, rng)
     best_anchors = losses.argmax(axis=0)[episode_indexes]
     best_outputs = compute_anchor_outputs(regressed)[best_anchors, np.arange(_REGRESSED_STATE_COUNT)]
     return np.vstack([displacements, regressed.compute_displacements(best_outputs)])
