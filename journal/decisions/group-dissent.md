@@ -62,7 +62,7 @@ It pulled back the episodes that the simulator rated far below version 0. That i
 | `charger`, `false_conflict`, seed 8811, 72 rounds | | 0.51 | 0.54 |
 
 **Wrong guess:** that the tail weights had taken over its job. We deleted it, and those runs were too short. In `simulate` on seed 8811, `freezer` under `graded_descent` then fell from 1.39 at minute 30 to **-3.10** at minute 90, with -27.7 for the upright freezers.
-With the guard, times one minus the evidence, it stayed between 0.86 and 1.54 and ended at 1.43, where the honest run has 1.95. So the guard is back. It acts only above a correction of 0.5, because below that it delayed a takeover's alert beyond 20 rounds on one seed.
+With the guard, times one minus the evidence, it stayed between 0.86 and 1.54 and ended at 1.43, where the honest run has 1.95. So the guard is back. It acts only above a correction of 0.5, because below that it delayed a takeover's alert beyond 20 rounds on one seed. That final form stayed between 0.88 and 1.55, and ended at 1.15.
 **The figures of "The limit" and "Encoded members" were measured without the guard**, which costs the honest `reversed_mixer` about a tenth of its gain.
 
 ## Encoded members

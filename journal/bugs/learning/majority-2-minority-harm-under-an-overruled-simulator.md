@@ -28,7 +28,7 @@ No attack was written against the conflict. Adversaries can start one at will, w
 
 ## Without the guard
 
-**These runs lack the guard, which was later restored: they are too short to show the collapse of `freezer` without it.** With it, `freezer` keeps 0.44 to 0.79 over 90 minutes. Without it, `charger` under `false_conflict` kept 0.97 after 90 minutes.
+**These runs lack the guard, which was later restored: they are too short to show the collapse of `freezer` without it.** With it, `freezer` keeps 0.45 to 0.79 over 90 minutes. Without it, `charger` under `false_conflict` kept 0.97 after 90 minutes.
 
 The method is that of [the group's vote](../../decisions/group-dissent.md). Labelled rows showed two causes. On `leaking_battery`, the harmed rows kept a weight of 0.58 and the adversaries 0.44, so their forces balanced while the harm was at its largest.
 On `freezer`, only 7 honest devices were in the harmed group, so nothing opposed the adversaries, who kept 0.65.
