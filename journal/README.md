@@ -62,7 +62,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [fault-testing](decisions/fault-testing.md): Checking the promises under faults
 - [fedpg-br-baseline](decisions/fedpg-br-baseline.md): The FedPG-BR baseline: how strong can it be made?
 - [fetch-cost](decisions/fetch-cost.md): The cost of a fetch that misses the cache
-- [final-measurements](decisions/final-measurements.md): The learning and speed figures of 0.8.0, and how they were taken
+- [final-measurements](decisions/final-measurements.md): The measurements of 0.8.0
 - [firmware-in-the-log](decisions/firmware-in-the-log.md): The log names the devices whose firmware has no lease
 - [fitted-models](decisions/fitted-models.md): Fitting a controller's model
 - [fleet-influence](decisions/fleet-influence.md): Trusted steps, and how much the fleet may move the policy
@@ -102,8 +102,8 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [one-round-trip](decisions/one-round-trip.md): A session on a 600 s link
 - [operator-roles](decisions/operator-roles.md): An operator is a self-signed certificate in the log, and every endpoint declares its role
 - [outages](decisions/outages.md): The first version after an outage
+- [past-measurements](decisions/past-measurements.md): Measurements before the final code of 0.8.0
 - [pathwise-gradients](decisions/pathwise-gradients.md): Pathwise gradients and shared seeds
-- [past-measurements](decisions/past-measurements.md): The results, speeds and attack descriptions that the manual had before
 - [pauses-that-prolong-themselves](decisions/pauses-that-prolong-themselves.md): Keep a pause from prolonging itself
 - [pending-mirror](decisions/pending-mirror.md): Pending submissions of a dead replica
 - [permission-poll](decisions/permission-poll.md): Devices poll for their permission every 200 s, in passes over the replicas
