@@ -240,11 +240,11 @@ This table is from 0.5.0, and the manual keeps only its two failing cases.
 
 ## The second reduction, for 0.8.0
 
-New features had raised the manual to 41,000 words apart from the protocol. The goal was 25,000, and it was missed by about a tenth.
+New features had raised the manual to 41,000 words apart from the protocol. The goal was 25,000, and the result is 26,600.
 
 - **Moving passages unchanged** worked. Internal thresholds, the rules for rare cases and tables of single runs went to the matching
   decisions, in sections whose headings name 0.8.0. Notes on earlier releases went to the changelog, and the instructions for the
-  plant studies to `examples/plants/README.md`. The pages outside learning and speed fell from 30,500 to 20,100 words.
+  plant studies to `examples/plants/README.md`. The pages outside learning and speed fell from 30,500 to 20,200 words.
 - **A comparison of each page's code spans** before and after found three interfaces that the first draft had dropped:
   `record_poll_reply`, `columns.direction`, and the second argument of `BlockBasis`.
 - **Stopping there** was a choice. What remains is procedures, interfaces and limits. Shorter sentences had already failed once.
