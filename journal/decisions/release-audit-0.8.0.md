@@ -69,6 +69,37 @@ The first run committed only 22 rounds of 121, and none after the job update. It
 
 A wrong turn: I first set the year fleets to `time_scale=6` for replicas of two cores. That lowers the load, which is what recorded-30 objects to, so the schedule's 10 stays and a fleet of `murrow.toml` runs at the original 15.
 
+## The run on separate machines
+
+The question was whether the promises hold when unsynced writes are really lost, and under attacks at the original load. Five clusters ran at once, each on three virtual machines, with a fourth of 8 cores
+for the clients and MinIO. The seed was 4907, and the code preceded the last change of the vote on dissenting groups. All 58 steps ran on time. `docs/promises.md` has the table.
+
+The audit found no violation in 2,176,926 requests. `fleetgrad check` agreed, except for `traffic_bounded` on 38 of the devices with the faster clock. `versions verify` and `repository verify` passed on every cluster.
+In `disks`, 38 commands exited with 0, the one during the frozen repository with 3, and the four forbidden ones with 1.
+
+| Checked records in `disks` | Count |
+|---|---|
+| `permission_committed`, `permission_leased`, `lease_duration` | 393,341; 252,116; 151,146 |
+| `stable_policy`, `traffic_bounded`, `stop_timely` | 197,522; 1,006,953; 235,362 |
+| `version_durable`, `latest_version`, `outcome_committed`, `at_most_once` | 249,442; 151,337; 132,395; 74,251 |
+| `change_committed`, `change_confirmed`, `role_enforced`, `ramp_gradual` | 33; 32; 76; 19 |
+| `stop_counted` | 10 commands, during which 11,051 agents acted outside the rollout |
+| `old_key_ignored`, `new_key_followed` | 198 and 40 clients |
+
+Two results were not expected.
+
+- **`fabric.toml` under `calibration_reversal` raised no coverage alert.** In 251 versions `range_error` reached at most 0.66, and `training coverage` printed `covered`.
+  The medians moved only to about the low ends of the declared ranges. The oracle share of 0.887 keeps the margin for wrong ranges, but the operator is told the other one. This is calibration-2, with an error far larger than it described. It is not fixed.
+- **Under `graded_descent`, 22% of honest submissions were refused,** nearly all as `SUPERSEDED`, against 0.7% to 1% in the other `learning` fleets and 0.1% in virtual time.
+  The run on one machine had 18%, and its log shows rounds cut to exactly `2f + 1` rows, which is the rule against a surplus. A live worker crafts this attack in the thread that computes honest gradients, so rows probably miss their slots. That was not verified.
+
+A run in virtual time on another seed confirmed the missing alert, with an oracle share of 0.78, which is below that margin.
+
+## The last run
+
+`disks` ran again on one machine with 1,000 agents online, on the release's code without its last change of the learner, which restored the guard of an overruled simulator.
+It had no violation in 373,827 requests, 110 versions and 43 commands.
+
 ## Changed tests, against e955dcd
 
 Of 1,747 test functions, 261 names are gone and 181 bodies changed. These were read; the others, mostly of receipts, restores, meter files and the supervisor, were not.
@@ -81,7 +112,10 @@ Of 1,747 test functions, 261 names are gone and 181 bodies changed. These were r
 | `test_controller_state.py` | The twelve deleted tests inferred an override's mode from an old log. The controller now holds the occupant's temperature instead, which a property test covers. Different, and not looser |
 | `test_return_check.py` | **Looser where pairs are now randomized:** clear harm may act for 13 episodes instead of 7, and a good policy loses one episode in 47 instead of none. Noisy stationary returns and three missing fallback returns in four had no successor; `test_return_check_noise.py` has them, and both passed |
 | The takeover tests, now `test_hostile_majority.py` | **Weaker, as the product is.** 70% negated rows had to cause a rollback with a gain above 0.75. Now they must raise a lasting alert, on eight seeds instead of one, and either the gain stays or devices refuse. Without ranges, that gain need only be positive. It is outside the 20% promise |
-| That test's later change, for the rule on dissenting groups | **Weaker at one round, and stricter at the others.** It required a gain above 0.75 or a refusal exactly 10 rounds after the alert, and seed 2 then had -0.2, which devices accept. Every decline passes such gains, so the round was arbitrary. It is now round 20, the alert must last that long, and each round has a limit |
+| A later change of that test, which moved its last assertion from round 10 to 20 | Accepted, although weaker at round 10. The author withdrew it after restoring the guard, and reports that its limit for each round then fails on two seeds of eight. The test above is unchanged |
+| The early pull's test in `test_learner_service.py`, and sampling-1's successor | As strict, and stricter |
+| attack-1's expected failure, now in `test_group_dissent.py` | A stricter limit, but after 0.35 hours instead of 0.2 |
+| `test_inventory_keeps_the_margin` | By its author's description, a strict expected failure at 0.95 that still fails below 0.9. Not read |
 | `test_tails.py` | New since e955dcd. Its limits are fixed numbers on seeded data, and each test asserts a weight |
 
 ## Capabilities without an earlier independent test
