@@ -115,7 +115,7 @@ Of 1,747 test functions, 261 names are gone and 181 bodies changed. These were r
 | A later change of that test, which moved its last assertion from round 10 to 20 | Accepted, although weaker at round 10. The author withdrew it after restoring the guard, and reports that its limit for each round then fails on two seeds of eight. The test above is unchanged |
 | The early pull's test in `test_learner_service.py`, and sampling-1's successor | As strict, and stricter |
 | attack-1's expected failure, now in `test_group_dissent.py` | A stricter limit, but after 0.35 hours instead of 0.2 |
-| `test_inventory_keeps_the_margin` | By its author's description, a strict expected failure at 0.95 that still fails below 0.9. Not read |
+| `test_inventory_keeps_the_margin` | As strict: a strict expected failure at 0.95 from minute 30 on, which still fails if the last value is below 0.9 |
 | `test_tails.py` | New since e955dcd. Its limits are fixed numbers on seeded data, and each test asserts a weight |
 
 ## Capabilities without an earlier independent test
