@@ -120,6 +120,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [refinement](decisions/refinement.md): Refining the policy's day in each home
 - [release-audit-0.8.0](decisions/release-audit-0.8.0.md): The audit of release 0.8.0 checks clients and operators against one timeline of the log
 - [release-audit](decisions/release-audit.md): The audit of release 0.5.0
+- [release-checks-0.8.0](decisions/release-checks-0.8.0.md): Checks of release 0.8.0's installation, upgrade and earlier bugs
 - [remembering-colluders](decisions/remembering-colluders.md): Remembering colluders
 - [repository](decisions/repository.md): The log is stored in one create-if-absent sequence, and names its own repository
 - [resistance-heater-lockout](decisions/resistance-heater-lockout.md): The controller gives firmware a lockout for the resistance heater, and does not measure the droop
