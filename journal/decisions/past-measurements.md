@@ -27,7 +27,7 @@ This command runs the cases below and a few more, for six fleet hours each. A ru
 The figures have these limits:
 
 - **Each is one run on seed 9102, stopped at the stated fleet time.** Tuning used another seed and smaller networks, but the same scenarios, attacks and held-out days. Honest seeds differ by about 0.03 in the gain.
-- The runs had the calibration and refinement of commit `1157ff0`, but not the step's tail weights. That calibration also widened parameters once a range was off, which cost `fabric` 0.05 of gain on a smaller network.
+- The runs had the calibration and refinement of a development build, but not the step's tail weights. That calibration also widened parameters once a range was off, which cost `fabric` 0.05 of gain on a smaller network.
   Their version 0 was tuned on the fleet, and gained 1.29 in every case. With a wrong simulator, it now starts lower.
 - Each case had one attack. Each earlier design was broken by a new attack, so expect that stronger ones exist.
 - The default ranges were chosen with knowledge of the simulated buildings.
