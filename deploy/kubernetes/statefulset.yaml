@@ -35,7 +35,7 @@ spec:
                   app.kubernetes.io/name: fleetgrad
       containers:
         - name: replica
-          image: fleetgrad:0.8.0
+          image: fleetgrad:0.9.0
           args: [replica, --config, /var/lib/fleetgrad/replica.toml]
           envFrom:
             # The repository's AWS_* variables.

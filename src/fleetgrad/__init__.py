@@ -1,3 +1,3 @@
 """A replicated coordinator for Byzantine-resilient federated policy gradient."""
 
-__version__ = "0.8.0"
+__version__ = "0.9.0"

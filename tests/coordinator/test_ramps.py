@@ -3,12 +3,22 @@
 import itertools
 import random
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
 from fleetgrad.config.coordinator import CoordinatorConfig
-from fleetgrad.coordinator.entries import ChainError, Ramp, Reconfiguration, Rollout
-from fleetgrad.coordinator.ramps import MAX_RAMP_COUNT, RampTimer, advance_ramp, apply_command
+from fleetgrad.coordinator.entries import ChainError, Ramp, RampStep, Reconfiguration, Rollout, RolloutCommand
+from fleetgrad.coordinator.ramps import (
+    MAX_RAMP_COUNT,
+    RampTimer,
+    advance_ramp,
+    apply_command,
+    apply_rollout_entry,
+    create_rollout_entry,
+    get_ramp_id,
+    list_effective_ramps,
+)
 from fleetgrad.coordinator.rollout import change_rollout, find_current_share, find_share, may_device_act
 from fleetgrad.errors import InputError
 from tests.coordinator.harness import Coordinator
@@ -128,3 +138,96 @@ def test_log_that_release_0_7_0_may_read_refuses_a_ramp_and_a_lease_setting(body
     coordinator.archive.entries.state = replace(coordinator.state, log_format=1)
     with pytest.raises(ChainError, match="needs log_format=2"):
         coordinator.commit(body)
+
+
+def apply_unpruned_change(current, change):
+    """The reference: every command stays, with all the shares that preceded it."""
+    if isinstance(change, RampStep):
+        steps = (replace(r, step_index=r.step_index + (r.ramp_id == change.ramp_id)) for r in current.ramps)
+        return replace(current, ramps=tuple(steps))
+    ramp = replace(
+        change.command,
+        step_count=20 if change.command.seconds else 0,
+        origin=replace(current, ramps=()),
+        origin_progresses=tuple(ramp.progress for ramp in current.ramps),
+    )
+    rollout = change_rollout(current, ramp.fraction, ramp.labels, ramp.keeps_label_shares, "")
+    return replace(rollout, ramps=(*current.ramps, ramp))
+
+
+@pytest.mark.parametrize("seed", range(150))
+def test_omitted_commands_and_origins_change_no_share(seed):
+    rng = random.Random(seed)
+    label_sets = [
+        a | b | c for a in LABEL_SETS[:3] for b in ({}, LABEL_SETS[3]) for c in ({}, {"lease": "1"})
+    ]
+    rollout = reference = Rollout(b"key", 0.5)
+    for _ in range(25):
+        labels = rng.choice([{}, {}, *LABEL_SETS, *label_sets])
+        fraction, seconds = rng.choice([0.0, 0.0, 0.3, 1.0]), rng.choice([0, 600, 600])
+        ramp = Ramp(labels, fraction, rng.random() < 0.2, seconds, next(RAMP_IDS))
+        changes = [RolloutCommand(ramp, "")]
+        for ramp in rng.sample(reference.ramps, min(len(reference.ramps), 3)):
+            end_index = min(ramp.step_index + rng.choice([1, 5, 20]), ramp.step_count)
+            changes += [RampStep(ramp.ramp_id, i + 1) for i in range(ramp.step_index, end_index)]
+        for change in changes:
+            reference = apply_unpruned_change(reference, change)
+            if body := create_rollout_entry(rollout, change, 2):
+                assert get_ramp_id(rollout, body) == get_ramp_id(rollout, change)
+                assert apply_rollout_entry(rollout, change) == body
+                rollout = body
+            for labels in label_sets:
+                assert find_current_share(rollout, labels) == find_current_share(reference, labels)
+
+
+@pytest.mark.parametrize("ramp_fraction", [0.0, 0.5])
+def test_entries_stay_small_with_many_exclusions_and_ramps(ramp_fraction):
+    """limits-7 (0.8.0)."""
+    coordinator = Coordinator(log_format=3)
+    rollout = Rollout(b"key", 1.0)
+    for index in range(700):
+        rollout = change_rollout(rollout, 0.0, {"site": f"{index:036}"}, False, "")
+    coordinator.commit(rollout)
+    ramps = [
+        Ramp({"region": str(i)}, ramp_fraction, False, 600, next(RAMP_IDS)) for i in range(MAX_RAMP_COUNT)
+    ]
+    stop = Ramp({"site": "last"}, 0.0, False, 0, next(RAMP_IDS))
+    for change in [*(RolloutCommand(r, "") for r in (*ramps, stop)), RampStep(ramps[0].ramp_id, 1)]:
+        body = create_rollout_entry(coordinator.state.rollout, change, 3)
+        assert len(msgspec.msgpack.encode(body)) < 200
+        coordinator.commit(body)
+    rollout = coordinator.state.rollout
+    assert find_current_share(rollout, {"site": "last", "region": "0"}).fraction == 0
+    assert find_current_share(rollout, {"region": "0"}).fraction == 1 - (1 - ramp_fraction) / 20
+    with pytest.raises(ChainError, match="is not the next"):
+        coordinator.commit(RampStep(ramps[0].ramp_id, 1))
+
+
+def test_log_that_release_0_8_0_may_read_has_only_whole_rollouts():
+    coordinator = Coordinator(log_format=2)
+    coordinator.commit(Rollout(b"key", 1.0))
+    command = RolloutCommand(Ramp({"site": "x" * 5000}, 0.0, False, 0, b"id"), "")
+    assert isinstance(create_rollout_entry(coordinator.state.rollout, command, 2), Rollout)
+    with pytest.raises(ChainError, match="needs log_format=3"):
+        coordinator.commit(command)
+
+
+def test_ended_ramps_and_immediate_commands_do_not_accumulate():
+    """review-11 (0.8.0)."""
+    rollout = set_share(Rollout(b"key", 0.1), 0.9, 30 * 86_400, LABEL_SETS[1])
+    for index in range(2 * MAX_RAMP_COUNT):
+        rollout = set_share(rollout, 0.0, 0, {"site": str(index)})
+        rollout = set_share(rollout, index % 2 / 2, 20, LABEL_SETS[2])
+        ramp_id = rollout.ramps[-1].ramp_id
+        for step_index in range(1, 21):
+            rollout = advance_ramp(rollout, ramp_id, step_index)
+        assert len(rollout.ramps) == 1
+
+
+@pytest.mark.parametrize("seconds", [0, 600])
+def test_cancelled_ramp_is_not_listed(seconds):
+    """dashboard-7 (0.8.0)."""
+    rollout = advance_ramps(set_share(set_share(None, 0.0, 0, LABEL_SETS[3]), 0.0, 6000), 2)
+    rollout = set_share(rollout, 1.0, seconds)
+    assert [ramp.fraction for ramp in list_effective_ramps(rollout)] == [1.0] * bool(seconds)
+    assert list_effective_ramps(advance_ramps(rollout, 20)) == []

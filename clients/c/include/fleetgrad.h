@@ -10,7 +10,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-#define FG_RELEASE {0, 8, 0}
+#define FG_RELEASE {0, 9, 0}
 #define FG_LEASE_SECONDS (96 * 3600L) /* Unless a reply states another duration. */
 
 enum {

@@ -3,6 +3,7 @@
 import enum
 import hashlib
 from collections.abc import Callable
+from typing import ClassVar
 
 import msgspec
 
@@ -16,8 +17,8 @@ from fleetgrad.protocol.certificates import Certificate, Root
 from fleetgrad.protocol.messages import DeviceSettings
 
 ENTRY_FORMAT_VERSION = 1
-LOG_FORMAT = 2
-"""The entry types and rules of release 0.8.0. Format 1 has only those that release 0.7.0 knows."""
+LOG_FORMAT = 3
+"""The entry types and rules of release 0.9.0. Formats 1 and 2 are those of releases 0.7.0 and 0.8.0."""
 HASH_SIZE = 32
 COMMIT_ID_SIZE = 16
 GENESIS_PARENT_HASH = bytes(HASH_SIZE)
@@ -53,7 +54,7 @@ class Ramp(_Record, frozen=True):
     step_index: int = 0
     step_count: int = 0
     origin: "Rollout | None" = None
-    """The shares before the command, without ramps."""
+    """The shares before the command, of the devices that it can select, without ramps."""
     origin_progresses: tuple[float, ...] = ()
     """That of each earlier ramp at the time of the command."""
 
@@ -74,6 +75,26 @@ class Rollout(_Record, frozen=True, tag="rollout"):
     """The commands that have yet to reach the shares above, oldest first."""
     is_ramp_step: bool = False
     """True if a replica committed it, and no operator."""
+
+
+class RolloutCommand(_Record, frozen=True, tag="rollout_command"):
+    """Replaces the `Rollout` of an operator's command if that is large. See `coordinator.ramps`."""
+
+    command: Ramp
+    reason: str
+    is_ramp_step: ClassVar[bool] = False
+
+
+class RampStep(_Record, frozen=True, tag="ramp_step"):
+    """Replaces the `Rollout` of a ramp's step if that is large."""
+
+    ramp_id: bytes
+    step_index: int
+    is_ramp_step: ClassVar[bool] = True
+
+
+RolloutEntry = Rollout | RolloutCommand | RampStep
+"""The bodies that change `State.rollout`. `ramps.apply_rollout_entry` gives the result."""
 
 
 class RepositoryLink(_Record, frozen=True):
@@ -452,7 +473,7 @@ EntryBody = (
     | Reconfiguration
     | JobPart
     | JobUpdate
-    | Rollout
+    | RolloutEntry
     | FormatUpgrade
     | FirmwareRecord
     | RepositoryChange
@@ -473,6 +494,7 @@ FORMAT_2_BODIES: tuple[type, ...] = (
     KeyChange,
 )
 """The entry types that `state.apply_entry` refuses while `State.log_format` is 1."""
+FORMAT_3_BODIES: tuple[type, ...] = (RolloutCommand, RampStep)
 
 
 class Entry(_Record, frozen=True, omit_defaults=True):

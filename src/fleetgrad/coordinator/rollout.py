@@ -3,7 +3,8 @@
 import hashlib
 import math
 import os
-from collections.abc import Iterable, Mapping, Sequence
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 
 from fleetgrad.coordinator.entries import LabelShare, Ramp, Rollout
@@ -52,8 +53,13 @@ def get_exclusion_labels(share: LabelShare) -> dict[str, str]:
     return share.exclusion_labels or share.labels
 
 
-def _is_named(share: LabelShare, labels: dict[str, str]) -> bool:
+def is_named_exclusion(share: LabelShare, labels: dict[str, str]) -> bool:
     return not share.fraction and get_exclusion_labels(share).items() <= labels.items()
+
+
+def are_labels_compatible(first: dict[str, str], second: dict[str, str]) -> bool:
+    """Return whether one device can have both sets of labels."""
+    return first | second == second | first
 
 
 def _intersect_shares(shares: Iterable[LabelShare], labels: dict[str, str]) -> list[LabelShare]:
@@ -61,7 +67,7 @@ def _intersect_shares(shares: Iterable[LabelShare], labels: dict[str, str]) -> l
     return [
         LabelShare(s.labels | labels, s.fraction, None if s.fraction else get_exclusion_labels(s))
         for s in shares
-        if s.labels | labels == labels | s.labels
+        if are_labels_compatible(s.labels, labels)
     ]
 
 
@@ -71,7 +77,7 @@ def _insert_exclusion(shares: Sequence[LabelShare], exclusion: LabelShare) -> li
 
 def _insert_share(shares: Sequence[LabelShare], new_share: LabelShare) -> list[LabelShare]:
     """Put a positive share after the exclusions that it does not name, and before every other share."""
-    is_named = partial(_is_named, labels=new_share.labels)
+    is_named = partial(is_named_exclusion, labels=new_share.labels)
     end_index = max((i + 1 for i, s in enumerate(shares) if not s.fraction and not is_named(s)), default=0)
     leading_shares, named_exclusions = list[LabelShare](), list[LabelShare]()
     for share in shares[:end_index]:
@@ -94,18 +100,29 @@ def _is_shadowed(shares: Sequence[LabelShare], index: int) -> bool:
     return any(earlier.labels.items() <= shares[index].labels.items() for earlier in shares[:index])
 
 
+def _iterate_unreplaced_shares(shares: Sequence[LabelShare]) -> Iterator[LabelShare]:
+    """Each share is indexed by its rarest label, so the time is linear in the number of exclusions."""
+    label_counts = Counter(label for share in shares for label in share.labels.items())
+    earlier_shares = defaultdict[tuple[str, str] | None, list[LabelShare]](list)
+    for share in shares:
+        candidates = (e for label in (None, *share.labels.items()) for e in earlier_shares.get(label, ()))
+        if share.labels and not any(_is_replaced(share, earlier) for earlier in candidates):
+            yield share
+        earlier_shares[min(share.labels.items(), key=label_counts.__getitem__, default=None)].append(share)
+
+
 def _remove_replaced_shares(shares: Sequence[LabelShare]) -> tuple[LabelShare, ...]:
     """Remove the fleet's share, and those that can never apply again.
 
     An exception to one exclusion stays while another exclusion shadows it, and applies again after that.
     """
-    kept = [s for i, s in enumerate(shares) if s.labels and not any(_is_replaced(s, e) for e in shares[:i])]
+    kept = list(_iterate_unreplaced_shares(shares))
     return tuple(
         share
         for index, share in enumerate(kept)
         if not share.fraction
         or not _is_shadowed(kept, index)
-        or any(_is_named(later, share.labels) for later in kept[index:])
+        or any(is_named_exclusion(later, share.labels) for later in kept[index:])
     )
 
 

@@ -10,6 +10,7 @@ from fleetgrad.config.replica import Membership
 from fleetgrad.coordinator.entries import (
     COMMIT_ID_SIZE,
     FORMAT_2_BODIES,
+    FORMAT_3_BODIES,
     GENESIS_PARENT_HASH,
     LOG_FORMAT,
     ChainError,
@@ -27,6 +28,7 @@ from fleetgrad.coordinator.entries import (
     OperatorPause,
     Promotion,
     Quarantine,
+    RampStep,
     Reconfiguration,
     RepositoryChange,
     RepositoryLink,
@@ -35,6 +37,7 @@ from fleetgrad.coordinator.entries import (
     Resumption,
     Rollback,
     Rollout,
+    RolloutCommand,
     Round,
     ServerKeys,
     StablePolicy,
@@ -42,6 +45,7 @@ from fleetgrad.coordinator.entries import (
     encode_entry,
     hash_job,
 )
+from fleetgrad.coordinator.ramps import apply_rollout_entry
 from fleetgrad.coordinator.slots import SlotSpan, Window, choose_window_rounds
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.messages import DeviceSettings, get_active_block
@@ -81,7 +85,7 @@ class State(msgspec.Struct, frozen=True):
     quarantine_index: int = 0
     """Of the last `Quarantine` entry, or 0."""
     log_format: int = 1
-    """1 while a replica may still run release 0.7.0. It only rises."""
+    """Below `LOG_FORMAT` while a replica may still run an earlier release. It only rises."""
     repository: RepositoryLink | None = None
     repository_change_index: int = 0
     """Of the last `RepositoryChange` entry, or 0."""
@@ -255,6 +259,8 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
         raise ChainError(f"a {type(body).__name__} entry needs log_format=2; upgrade every replica first")
     if state.log_format < 2 and (name := _find_format_2_field(body)):
         raise ChainError(f"{name} needs log_format=2; upgrade every replica first")
+    if state.log_format < 3 and isinstance(body, FORMAT_3_BODIES):
+        raise ChainError(f"a {type(body).__name__} entry needs log_format=3; upgrade every replica first")
     state = replace(state, head_index=entry.index, head_hash=entry_hash)
     match body:
         case Round():
@@ -273,8 +279,8 @@ def apply_entry(state: State | None, entry: Entry, entry_hash: bytes) -> State:
             if body.previous_index != state.quarantine_index:
                 raise ChainError(f"previous_index={body.previous_index}, expected {state.quarantine_index}")
             return replace(state, quarantine_index=entry.index)
-        case Rollout():
-            return replace(state, rollout=body)
+        case Rollout() | RolloutCommand() | RampStep():
+            return replace(state, rollout=apply_rollout_entry(state.rollout, body))
         case OperatorPause():
             return replace(state, operator_pause_reason=body.reason)
         case Reconfiguration():

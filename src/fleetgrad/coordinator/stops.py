@@ -15,11 +15,11 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, IntArray
 from fleetgrad.coordinator.batches import Exchanges, Rows, create_object_array
 from fleetgrad.coordinator.committed import CommittedState
-from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, Rollback, Rollout
+from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, Rollback, RolloutEntry
 from fleetgrad.coordinator.state import State
 from fleetgrad.protocol.messages import DeviceActivity, DeviceReport, Request
 
-PermissionChange = Enrolment | Revocation | Rollback | Rollout
+PermissionChange = Enrolment | Revocation | Rollback | RolloutEntry
 """The entries that can end a device's permission."""
 FIRST_ROLLOUT_RELEASE, FIRST_LEASE_RELEASE = (0, 5, 0), (0, 6, 0)
 _RELEASE_WITHOUT_STATUS, FIRST_POLL_RELEASE = (0, 4, 0), (0, 8, 0)

@@ -7,6 +7,7 @@ A read returns what the log holds or raises `DamagedArchiveError`, even if a row
 import contextlib
 from collections.abc import Collection, Iterator, Sequence
 from pathlib import Path
+from typing import get_args
 
 from msgspec.structs import replace
 
@@ -19,6 +20,7 @@ from fleetgrad.coordinator.entries import (
     Revocation,
     Rollback,
     Rollout,
+    RolloutEntry,
     Round,
     decode_entry,
     hash_entry,
@@ -88,8 +90,9 @@ class Archive:
         """Release 0.6.0 omits them from the state that it stores, but keeps the entry unchanged."""
         state = self.entries.state
         if state and state.rollout and may_lack_exclusion_labels(state.rollout):
-            rollouts = (e.body for e in self.iterate_admin_entries(Rollout) if isinstance(e.body, Rollout))
-            self.entries.state = replace(state, rollout=next(rollouts, state.rollout))
+            entry = next(self.iterate_admin_entries(*get_args(RolloutEntry)), None)
+            if entry and isinstance(entry.body, Rollout):
+                self.entries.state = replace(state, rollout=entry.body)
 
     def close(self) -> None:
         """The caches are in reference cycles, which an old process collects only rarely."""

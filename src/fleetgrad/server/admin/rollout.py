@@ -4,8 +4,17 @@ from bisect import bisect_right
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from fleetgrad.coordinator.entries import Enrolment, Genesis, Promotion, Revocation, Rollout, StablePolicy
+from fleetgrad.coordinator.entries import (
+    Enrolment,
+    Genesis,
+    Promotion,
+    Revocation,
+    Rollout,
+    RolloutEntry,
+    StablePolicy,
+)
 from fleetgrad.coordinator.promotion import is_canary
+from fleetgrad.coordinator.ramps import apply_rollout_entry
 from fleetgrad.coordinator.rollout import find_current_share, format_labels, may_device_act
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin_client import AdminClient
@@ -62,8 +71,8 @@ def read_device_arms(client: AdminClient) -> dict[str, DeviceArms]:
         match entry.body:
             case Genesis():
                 rollout = entry.body.rollout
-            case Rollout():
-                rollout = entry.body
+            case body if isinstance(body, RolloutEntry):
+                rollout = apply_rollout_entry(rollout, body)
                 for name, arms in devices.items():
                     devices[name] = _record_arm(name, arms, rollout, entry.unix_time)
             case Enrolment(devices=enrolled_devices):

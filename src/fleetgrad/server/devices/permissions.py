@@ -27,9 +27,11 @@ from fleetgrad.coordinator.entries import (
     Revocation,
     Rollback,
     Rollout,
+    RolloutEntry,
     Round,
     decode_entry,
 )
+from fleetgrad.coordinator.ramps import apply_rollout_entry
 from fleetgrad.coordinator.rollout import (
     compute_threshold,
     compute_threshold_limit,
@@ -245,8 +247,10 @@ class Permissions:
         match body:
             case Round():
                 log.record_round(entry.index, body.elapsed_seconds)
-            case Genesis() | Rollout():
-                is_stop = self._set_rollout(body if isinstance(body, Rollout) else body.rollout, entry.index)
+            case Genesis():
+                is_stop = self._set_rollout(body.rollout, entry.index)
+            case _ if isinstance(body, RolloutEntry):
+                is_stop = self._set_rollout(apply_rollout_entry(log.rollout, body), entry.index)
             case Enrolment():
                 is_stop = self._enrol_devices(archive, body, entry.index)
             case Revocation():

@@ -10,6 +10,7 @@ import numpy as np
 
 from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.entries import StablePolicy
+from fleetgrad.coordinator.ramps import list_effective_ramps
 from fleetgrad.coordinator.rollout import find_share, format_labels, list_current_shares
 from fleetgrad.coordinator.stops import PolicyGroup
 from fleetgrad.protocol.messages import DeviceActivity
@@ -207,8 +208,7 @@ def summarize_rollout(archive: Archive, view: TableView) -> documents.RolloutSum
         stop,
         [
             documents.RampProgress(ramp.labels, ramp.fraction, ramp.seconds, ramp.progress)
-            for ramp in (log.rollout.ramps if log.rollout else ())
-            if ramp.progress < 1
+            for ramp in list_effective_ramps(log.rollout)
         ],
         log.lease_seconds / 3600,
         _describe_stable_policy(stable_policy, group_counts) if stable_policy else None,

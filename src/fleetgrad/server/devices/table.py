@@ -17,7 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fleetgrad.config.replica import Membership
-from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, Rollout
+from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, RolloutEntry
 from fleetgrad.server.devices.columns import Column, iterate_chunks
 from fleetgrad.server.devices.contact_ring import ContactReader, RunCursor, get_ring_path
 from fleetgrad.server.devices.coverage import (
@@ -147,9 +147,9 @@ class DeviceTable:
             self._apply_entry(archive, entry)
 
     def _apply_entry(self, archive: Archive, entry: Entry) -> None:
-        if isinstance(entry.body, Enrolment | Revocation | Rollout) and self._checkpoint.log is not None:
+        if isinstance(entry.body, Enrolment | Revocation | RolloutEntry) and self._checkpoint.log is not None:
             self._write_checkpoint(replace(self._checkpoint, log=None))
-        if isinstance(entry.body, Rollout):
+        if isinstance(entry.body, RolloutEntry):
             self._record_released_stops()
         with self._permissions_lock:
             self._is_applying_entry = True

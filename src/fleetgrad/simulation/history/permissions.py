@@ -17,9 +17,11 @@ from fleetgrad.coordinator.entries import (
     Revocation,
     Rollback,
     Rollout,
+    RolloutEntry,
     StablePolicy,
 )
 from fleetgrad.coordinator.promotion import get_stable_version
+from fleetgrad.coordinator.ramps import apply_rollout_entry
 from fleetgrad.coordinator.rollout import may_device_act
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import LATEST_VERSION, LEASE_SECONDS, RefusalReason
@@ -69,8 +71,10 @@ class PermissionLog:
                     self._stable_policies.append((entry.index, policy))
             case Promotion(policy=policy):
                 self._stable_policies.append((entry.index, policy))
-            case Genesis(rollout=rollout) | (Rollout() as rollout):
+            case Genesis(rollout=rollout):
                 self._rollouts.append((entry.index, rollout))
+            case body if isinstance(body, RolloutEntry):
+                self._rollouts.append((entry.index, apply_rollout_entry(self._rollouts[-1][1], body)))
             case Enrolment(devices=devices):
                 for device in devices:
                     if device.name in self._recorded_agents:

@@ -17,6 +17,8 @@ from fleetgrad.coordinator.entries import (
     Reconfiguration,
     Rollback,
     Rollout,
+    RolloutCommand,
+    RolloutEntry,
 )
 from fleetgrad.coordinator.rollout import find_share
 from fleetgrad.errors import InputError
@@ -37,7 +39,7 @@ def is_stop(request: api.WriteRequest) -> bool:
             return isinstance(request, api.SetPause) and bool(request.reason)
 
 
-def _is_stopped_device_relabelled(archive: Archive, enrolment: Enrolment, rollout: Rollout) -> bool:
+def _is_stopped_device_relabelled(archive: Archive, enrolment: Enrolment, rollout: Rollout | None) -> bool:
     """Return whether new labels give a positive share to an enrolled device whose share is 0."""
     agent_ids = (
         compute_agent_id(d.name) for d in enrolment.devices if find_share(rollout, d.labels).fraction
@@ -48,11 +50,11 @@ def _is_stopped_device_relabelled(archive: Archive, enrolment: Enrolment, rollou
 
 def _is_undone(archive: Archive, request: api.WriteRequest, body: EntryBody, unseen_body: EntryBody) -> bool:
     if isinstance(request, api.AdvanceRamp) or (
-        isinstance(unseen_body, Rollout) and unseen_body.is_ramp_step
+        isinstance(unseen_body, RolloutEntry) and unseen_body.is_ramp_step
     ):
         return False
     match body, unseen_body:
-        case Rollout(), Rollout():
+        case Rollout() | RolloutCommand(), Rollout() | RolloutCommand():
             return not is_stop(request)
         case OperatorChange(name), OperatorChange(unseen_name):
             return name == unseen_name and isinstance(request, api.AddOperator)
@@ -60,6 +62,8 @@ def _is_undone(archive: Archive, request: api.WriteRequest, body: EntryBody, uns
             return True
         case Enrolment() as enrolment, Rollout() as rollout:
             return _is_stopped_device_relabelled(archive, enrolment, rollout)
+        case Enrolment() as enrolment, RolloutCommand():
+            return _is_stopped_device_relabelled(archive, enrolment, archive.state.rollout)
         case OperatorPause(reason=""), OperatorPause(reason=reason):
             return bool(reason)
         case Quarantine(released_indexes, is_release=True), Quarantine(agent_indexes, is_release=False):

@@ -27,11 +27,13 @@ from fleetgrad.coordinator.entries import (
     Promotion,
     Quarantine,
     Ramp,
+    RampStep,
     Reconfiguration,
     Resumption,
     Revocation,
     Rollback,
     Rollout,
+    RolloutCommand,
     decode_entry,
     encode_entry,
 )
@@ -40,7 +42,7 @@ from fleetgrad.coordinator.job_update import create_job_update
 from fleetgrad.coordinator.operators import add_operator, read_operators, revoke_operator
 from fleetgrad.coordinator.pauses import AUTOMATIC_PAUSE_PREFIX
 from fleetgrad.coordinator.promotion import create_promotion, create_resumption, find_origin_version
-from fleetgrad.coordinator.ramps import advance_ramp, apply_command
+from fleetgrad.coordinator.ramps import create_rollout_entry
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.errors import InputError
@@ -243,13 +245,15 @@ def _create_body(
             ramp = Ramp(
                 labels, fraction, keeps_label_shares, request.ramp_seconds or 0.0, request.write_id.commit_id
             )
-            return apply_command(archive.state.rollout, ramp, request.reason)
+            command = RolloutCommand(ramp, request.reason)
+            return create_rollout_entry(archive.state.rollout, command, archive.state.log_format)
         case api.PromotePolicy():
             return create_promotion(archive, request.source_version, request.canary_fraction, request.reason)
         case api.ResumeCandidate():
             return create_resumption(archive)
         case api.AdvanceRamp():
-            return advance_ramp(archive.state.rollout, request.ramp_id, request.step_index)
+            step = RampStep(request.ramp_id, request.step_index)
+            return create_rollout_entry(archive.state.rollout, step, archive.state.log_format)
         case api.AddJobPart():
             return JobPart(request.data)
         case api.UpdateJob():

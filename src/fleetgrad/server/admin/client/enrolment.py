@@ -10,7 +10,7 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device, Enrolment, Rollout, decode_entry
+from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device, Enrolment, RolloutEntry, decode_entry
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.client.device_spool import DeviceSpool
 from fleetgrad.server.admin.documents import WriteResult
@@ -66,7 +66,7 @@ def check_enrolment(senders: Iterable[SendRequest], spool: DeviceSpool, template
 
 def _may_conflict(data: bytes) -> bool:
     body = decode_entry(data).body
-    return isinstance(body, Enrolment) or (isinstance(body, Rollout) and not body.is_ramp_step)
+    return isinstance(body, Enrolment) or (isinstance(body, RolloutEntry) and not body.is_ramp_step)
 
 
 def commit_enrolment(

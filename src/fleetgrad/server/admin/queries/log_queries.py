@@ -3,6 +3,7 @@
 import datetime
 from collections import Counter
 from itertools import islice
+from typing import get_args
 
 import msgspec
 
@@ -11,6 +12,7 @@ from fleetgrad.coordinator.diagnosis import decode_diagnosis
 from fleetgrad.coordinator.entries import Entry, Rollback, Round, hash_entry
 from fleetgrad.coordinator.job import read_job
 from fleetgrad.coordinator.manifest import decode_manifest, decode_manifest_table
+from fleetgrad.coordinator.ramps import list_effective_ramps
 from fleetgrad.coordinator.rollout import format_labels, list_current_shares
 from fleetgrad.errors import InputError
 from fleetgrad.policy.update_codec import encode_update
@@ -60,7 +62,13 @@ def _read_entry_page(archive: Archive, first_index: int, max_count: int) -> list
 
 
 def _read_rollout_entries(archive: Archive, max_index: int) -> list[bytes]:
-    kinds = (entries.Genesis, entries.Enrolment, entries.Revocation, entries.Rollout, entries.Promotion)
+    kinds = (
+        entries.Genesis,
+        entries.Enrolment,
+        entries.Revocation,
+        entries.Promotion,
+        *get_args(entries.RolloutEntry),
+    )
     page, byte_count = [], 0
     for entry in archive.entries.iterate_admin_entries(*kinds, max_index=max_index):
         page.append(entries.encode_entry(entry))
@@ -193,13 +201,18 @@ def describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
             ]
             texts += [
                 f"ramp_seconds={ramp.seconds:g} at {ramp.progress:.0%}"
-                for ramp in rollout.ramps
-                if ramp.progress < 1
+                for ramp in list_effective_ramps(rollout)
             ]
             action, details = (
                 "ramp" if rollout.is_ramp_step else "rollout",
                 [f"fraction={fraction}", *texts, reason],
             )
+        case entries.RolloutCommand(command=command, reason=reason):
+            share = f"{format_labels(command.labels)}: " if command.labels else "fraction="
+            ramp_text = f"ramp_seconds={command.seconds:g}" if command.seconds else ""
+            action, details = "rollout", [f"{share}{command.fraction}", ramp_text, reason]
+        case entries.RampStep(step_index=step_index):
+            action, details = "ramp", [f"step_index={step_index}"]
         case entries.JobUpdate(changes=changes, reason=reason):
             action, details = "update", [*changes, reason]
         case entries.RepositoryChange(repository=repository):
