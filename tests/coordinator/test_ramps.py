@@ -19,7 +19,13 @@ from fleetgrad.coordinator.ramps import (
     get_ramp_id,
     list_effective_ramps,
 )
-from fleetgrad.coordinator.rollout import change_rollout, find_current_share, find_share, may_device_act
+from fleetgrad.coordinator.rollout import (
+    change_rollout,
+    find_current_share,
+    find_share,
+    may_device_act,
+    raises_share,
+)
 from fleetgrad.errors import InputError
 from tests.coordinator.harness import Coordinator
 
@@ -177,7 +183,7 @@ def test_omitted_commands_and_origins_change_no_share(seed):
                 assert apply_rollout_entry(rollout, change) == body
                 rollout = body
             for labels in label_sets:
-                assert find_current_share(rollout, labels) == find_current_share(reference, labels)
+                assert len({find_current_share(r, labels).fraction for r in (rollout, reference)}) == 1
 
 
 @pytest.mark.parametrize("ramp_fraction", [0.0, 0.5])
@@ -231,3 +237,21 @@ def test_cancelled_ramp_is_not_listed(seconds):
     rollout = set_share(rollout, 1.0, seconds)
     assert [ramp.fraction for ramp in list_effective_ramps(rollout)] == [1.0] * bool(seconds)
     assert list_effective_ramps(advance_ramps(rollout, 20)) == []
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_command_that_raises_any_share_is_recognized(seed):
+    rng, rollout = random.Random(seed), Rollout(b"key", 0.5)
+    for _ in range(20):
+        fraction, labels = rng.choice([0.0, 0.1, 0.3, 1.0]), rng.choice(DEVICE_LABELS)
+        keeps_label_shares = rng.random() < 0.2
+        changed = set_share(rollout, fraction, 0, labels, keeps_label_shares)
+        is_raised = any(
+            find(changed, device_labels).fraction > find(rollout, device_labels).fraction
+            for find in (find_share, find_current_share)
+            for device_labels in DEVICE_LABELS
+        )
+        result = raises_share(rollout, fraction, labels, keeps_label_shares)
+        assert result >= is_raised if rollout.ramps else result == is_raised
+        seconds = rng.choice([0, 0, 600])
+        rollout = advance_ramps(set_share(rollout, fraction, seconds, labels, keeps_label_shares), 7)

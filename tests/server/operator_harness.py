@@ -78,7 +78,7 @@ class ArchiveCluster:
         if isinstance(request, api.WriteRequest):
             plan = plan_write(self.archive, request)
             self.archive.append_entries([plan.entry] if plan.entry else [])
-            return plan.result
+            return self._answer_request(request) if plan.is_preliminary else plan.result
         if isinstance(request, api.ConfirmLog):
             self.upload_log()
             return documents.Confirmation(None)
@@ -91,7 +91,8 @@ class ArchiveCluster:
             return load_replica_config(self._credentials.with_name("replica.toml")).resolve_membership(None)
         if isinstance(request, api.GetStatus):
             replicas = [SimpleNamespace(name="replica-0", release=__version__)]
-            return SimpleNamespace(replicas=replicas, job_index=self.archive.state.job_index)
+            state = self.archive.state
+            return SimpleNamespace(replicas=replicas, job_index=state.job_index, head_index=state.head_index)
         if isinstance(request, api.SummarizeRollout):
             return self._query_table(lambda view: summarize_rollout(self.archive, view))
         if isinstance(request, api.HasLabelledDevice):

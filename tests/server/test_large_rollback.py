@@ -11,6 +11,7 @@ from fleetgrad.policy.update_codec import encode_update
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.snapshot import PrunedHistoryError
 from tests.server.operator_harness import ArchiveCluster
 
 
@@ -42,6 +43,21 @@ def test_large_rollbacks_are_stored_verified_and_restored(cluster):
     cluster.run_command("training", "rollback", 1)
     cluster.restore_backup(backup_directory)
     assert cluster.archive.state.policy_digest == digests[1]
+
+
+def test_replica_applies_a_large_rollback_without_its_source(cluster):
+    """leads-1 (0.8.0): the source may be pruned, and the repository unreachable or abandoned."""
+
+    def read_pruned_version(version):
+        raise PrunedHistoryError(f"{version=} is only in the repository")
+
+    with contextlib.closing(Archive(cluster.create_backup() / "archive.sqlite")) as archive:
+        archive.policies.get_rollback_source = read_pruned_version
+        cluster.run_command("training", "rollback", 1)
+        cluster.run_command("training", "rollback", 3)
+        archive.append_entries(cluster.archive.read_entries(archive.head_index + 1, 100))
+        assert archive.get_coefficients(4).digest == cluster.archive.get_coefficients(1).digest
+        assert archive.get_coefficients(5).digest == cluster.archive.get_coefficients(3).digest
 
 
 def test_automatic_rollback_can_be_large(cluster):

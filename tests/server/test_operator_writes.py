@@ -55,6 +55,23 @@ def test_delayed_stop_is_not_refused(cluster, command, stop_command):
     assert cluster.answer_request(request).head_index == cluster.archive.head_index == head_index + 1
 
 
+def test_lower_share_is_not_refused_for_a_concurrent_command(cluster):
+    """limits-8 (0.8.0)."""
+    cluster.run_command("rollout", "set", 0.5)
+    requests = [
+        cluster.interrupt_command("rollout", "set", *arguments, is_committed=False)
+        for arguments in ((0.1, "--label", "site=north"), (0.1, "--label", "site=south"), (0.3,), (0.6,))
+    ]
+    for request in requests[:2]:
+        cluster.answer_request(request)
+    assert [share.fraction for share in cluster.archive.state.rollout.label_shares] == [0.1, 0.1]
+    with pytest.raises(InputError, match="would undo"):  # it would raise both sites
+        cluster.answer_request(requests[2])
+    cluster.run_command("rollout", "set", 1)
+    with pytest.raises(InputError, match="would undo"):  # it was no stop for its author
+        cluster.answer_request(requests[3])
+
+
 def test_command_whose_first_request_is_delayed_does_not_undo_a_stop(cluster):
     def delay_request(request, answer):
         time.sleep(1)

@@ -295,6 +295,13 @@ class Rollback(_Record, frozen=True, tag="rollback"):
     """True if `step.update` is empty because it would not fit one entry. Readers need release 0.7.0."""
 
 
+class LargeRollback(Rollback, frozen=True, tag="large_rollback"):
+    """Omits its update. The log has its weights, so applying it needs no pruned version."""
+
+    part_indexes: tuple[int, ...] = ()
+    """The `JobPart` entries that together hold its coefficients, in the format of `policy.update_codec`."""
+
+
 class StablePolicy(_Record, frozen=True):
     """The version on which devices act, unless they are in the canary group."""
 
@@ -361,7 +368,7 @@ class Reconfiguration(_Record, frozen=True, tag="reconfiguration"):
 
 
 class JobPart(_Record, frozen=True, tag="job_part"):
-    """A slice of job inputs that exceed one entry. It has no effect until a `JobUpdate` lists it."""
+    """A slice of data that exceeds one entry. It has no effect until a later entry lists it."""
 
     data: bytes
 
@@ -467,6 +474,7 @@ EntryBody = (
     | Quarantine
     | OperatorPause
     | Rollback
+    | LargeRollback
     | Restore
     | Promotion
     | Resumption
@@ -494,7 +502,7 @@ FORMAT_2_BODIES: tuple[type, ...] = (
     KeyChange,
 )
 """The entry types that `state.apply_entry` refuses while `State.log_format` is 1."""
-FORMAT_3_BODIES: tuple[type, ...] = (RolloutCommand, RampStep)
+FORMAT_3_BODIES: tuple[type, ...] = (RolloutCommand, RampStep, LargeRollback)
 
 
 class Entry(_Record, frozen=True, omit_defaults=True):

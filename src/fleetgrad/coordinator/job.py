@@ -1,7 +1,7 @@
 """The job as the log stores it, and the rules for changing it. No environment code runs here."""
 
 import json
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any
 
 import msgspec
@@ -91,7 +91,7 @@ def _decode_job(job_json: bytes, inputs: bytes) -> Job:
     return job
 
 
-def join_parts(read_entry: ReadEntry, part_indexes: list[int], last_part: bytes) -> bytes:
+def join_parts(read_entry: ReadEntry, part_indexes: Sequence[int], last_part: bytes) -> bytes:
     """An index of another kind of entry is skipped, so that the job's digest does not match."""
     bodies = (read_entry(index).body for index in part_indexes)
     return b"".join(body.data for body in bodies if isinstance(body, JobPart)) + last_part

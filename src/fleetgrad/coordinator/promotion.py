@@ -1,8 +1,9 @@
 """Holding devices on a stable policy, while a canary group acts on the newest version.
 
 Invariant: a device joins the stable group only with a new stable version, which exceeds every version that it
-has seen. So each change of the stable policy or the canary's share is a `Promotion`. A `Resumption` follows
-it before any round, so training loses nothing. See journal/decisions/promotion.md.
+has seen. So each change of the stable policy or the canary's share is a `Promotion`. Until its
+`Resumption`, only an entry that names its weights can create a version, so training loses nothing.
+See journal/decisions/promotion.md.
 """
 
 import os
@@ -10,8 +11,8 @@ import os
 from msgspec.structs import replace
 
 from fleetgrad.coordinator.committed import CommittedState
-from fleetgrad.coordinator.entries import Promotion, Resumption, Rollback, StablePolicy, Step
-from fleetgrad.coordinator.rollback import MAX_UPDATE_BYTES, compute_rollback_step
+from fleetgrad.coordinator.entries import Promotion, Resumption, StablePolicy, Step
+from fleetgrad.coordinator.rollback import MAX_UPDATE_BYTES, compute_rollback_step, find_origin_version
 from fleetgrad.coordinator.rollout import KEY_SIZE, compute_threshold, compute_threshold_limit
 from fleetgrad.errors import InputError
 from fleetgrad.policy.update_codec import encode_update
@@ -27,18 +28,6 @@ def get_stable_version(policy: StablePolicy | None, agent_id: int) -> int | None
     if policy is None:
         return None
     return CANARY if is_canary(policy, agent_id) else policy.version
-
-
-def find_origin_version(committed: CommittedState, version: int) -> int:
-    """Return the version that first had the weights of `version`. Only such numbers order weights by age."""
-    for entry in committed.iterate_admin_entries(Promotion, Resumption, Rollback):
-        body = entry.body
-        assert isinstance(body, Promotion | Resumption | Rollback)
-        if body.step.version < version:
-            break
-        if body.step.version == version:
-            version = body.policy.source_version if isinstance(body, Promotion) else body.source_version
-    return version
 
 
 def _create_step(committed: CommittedState, source_version: int) -> Step:

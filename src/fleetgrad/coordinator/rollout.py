@@ -185,6 +185,27 @@ def find_current_share(rollout: Rollout | None, labels: Mapping[str, str]) -> La
     return LabelShare(share.labels, _interpolate_fraction(share, rollout.ramps, progresses, labels))
 
 
+def raises_share(
+    rollout: Rollout | None, fraction: float, labels: dict[str, str], keeps_label_shares: bool
+) -> bool:
+    """Return whether a command gives any device more than its current share, or than its ramp's target."""
+    if rollout is None:
+        return False
+    rising_ramps = [ramp for ramp in rollout.ramps if ramp.fraction and ramp.origin]
+    label_sets = [
+        {},
+        *(s.labels for s in rollout.label_shares if s.fraction or is_named_exclusion(s, labels)),
+        *(ramp.labels for ramp in rising_ramps),
+        *(r.labels | s.labels for r in rising_ramps if r.origin for s in r.origin.label_shares),
+    ]
+    changed = change_rollout(rollout, fraction, labels, keeps_label_shares, "")
+    return any(
+        find_share(changed, device_labels).fraction == fraction
+        and min(find(rollout, device_labels).fraction for find in (find_share, find_current_share)) < fraction
+        for device_labels in (other_labels | labels for other_labels in label_sets)
+    )
+
+
 def compute_threshold(key: bytes, agent_id: int) -> int:
     """Return a uniform 64-bit number. The device acts if that is below `compute_threshold_limit`."""
     digest = hashlib.blake2b(agent_id.to_bytes(8, "little"), key=key, digest_size=8).digest()

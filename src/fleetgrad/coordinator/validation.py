@@ -5,7 +5,17 @@ import zlib
 import numpy as np
 
 from fleetgrad.coordinator.committed import CommittedState
-from fleetgrad.coordinator.entries import ChainError, Entry, Rollback, Round, Step, decode_entry, hash_entry
+from fleetgrad.coordinator.entries import (
+    ChainError,
+    Entry,
+    Promotion,
+    Resumption,
+    Rollback,
+    Round,
+    Step,
+    decode_entry,
+    hash_entry,
+)
 from fleetgrad.coordinator.manifest import decode_manifest_table
 from fleetgrad.coordinator.state import apply_entry
 from fleetgrad.policy.update_codec import UpdateDecodeError
@@ -33,6 +43,10 @@ def validate_entry(committed: CommittedState, data: bytes) -> None:
 
 def _validate_step(committed: CommittedState, entry: Entry, step: Step) -> None:
     state = committed.state
+    if state.candidate_version is not None and not isinstance(entry.body, Resumption | Promotion | Rollback):
+        raise ChainError(
+            f"version={step.version} precedes the resumption of candidate_version={state.candidate_version}"
+        )
     parent = committed.get_coefficients(state.version)
     try:
         coefficients = entry.apply_step(parent, state.spec, committed.get_coefficients)

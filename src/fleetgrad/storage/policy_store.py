@@ -10,7 +10,8 @@ from collections.abc import Callable, Mapping
 from functools import cached_property, lru_cache
 
 from fleetgrad.arrays import IntArray
-from fleetgrad.coordinator.entries import ChainError, Entry, Genesis, Rollback, Step
+from fleetgrad.coordinator.entries import ChainError, Entry, Genesis, LargeRollback, Rollback, Step
+from fleetgrad.coordinator.job import join_parts
 from fleetgrad.coordinator.updates import RECENT_VERSION_COUNT
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Block, Coefficients, create_block
@@ -86,6 +87,13 @@ class PolicyStore:
         if self._database.has_indexes and isinstance(body := entry.body, Rollback) and body.omits_update:
             for data in self._pins.find_records(body.step.version, body.step.version + 1):
                 return self.decode_coefficients(data)
+        return self._compute_coefficients(entry, parent)
+
+    def _compute_coefficients(self, entry: Entry, parent: Coefficients) -> Coefficients:
+        if isinstance(entry.body, LargeRollback):
+            return self.decode_coefficients(
+                join_parts(self._entries.read_entry, entry.body.part_indexes, b"")
+            )
         return entry.apply_step(parent, self._spec, self.get_rollback_source)
 
     def _rebuild_version(self, entry: Entry, step: Step, pruned_version: int) -> Coefficients:
@@ -160,7 +168,7 @@ class PolicyStore:
     def add_version(self, parent_version: int, entry: Entry, step: Step) -> None:
         """Record `step` inside the caller's transaction, with a checkpoint if it reaches or passes one."""
         parent = self.get_coefficients(parent_version)
-        coefficients = entry.apply_step(parent, self._spec, self.get_rollback_source)
+        coefficients = self._compute_coefficients(entry, parent)
         if coefficients.digest != step.policy_digest:
             raise ChainError(f"the coefficients of version={step.version} do not match its policy_digest")
         checkpoint_version = get_checkpoint_version(step.version)

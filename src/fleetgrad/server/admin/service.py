@@ -262,7 +262,7 @@ class AdminService:
                     )
                     if plan.entry is None:
                         return plan.result
-                    if await self._log.append(plan.result.head_index, plan.entry):
+                    if await self._log.append(plan.result.head_index, plan.entry) and not plan.is_preliminary:
                         fields = {"request": type(request).__name__, **msgspec.structs.asdict(plan.result)}
                         del fields["rollout"]  # has the secret key of the groups
                         logger.info("committed an administrator's entry", extra={"fields": fields})

@@ -1,15 +1,18 @@
 """Refusing a write that would undo an entry which its author has not seen.
 
-A request can arrive at any time after it was sent, even after its command was interrupted. A stop, pause,
-revocation or quarantine undoes nothing, and is never refused.
+A request can arrive at any time after it was sent, even after its command was interrupted. A lower share,
+pause, revocation or quarantine undoes nothing, and is never refused.
 """
 
 from collections.abc import Iterable
+from itertools import islice
+from typing import get_args
 
 from fleetgrad.coordinator.entries import (
     Enrolment,
     Entry,
     EntryBody,
+    Genesis,
     OperatorChange,
     OperatorPause,
     Promotion,
@@ -20,7 +23,7 @@ from fleetgrad.coordinator.entries import (
     RolloutCommand,
     RolloutEntry,
 )
-from fleetgrad.coordinator.rollout import find_share
+from fleetgrad.coordinator.rollout import find_share, raises_share
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin import api
@@ -39,6 +42,24 @@ def is_stop(request: api.WriteRequest) -> bool:
             return isinstance(request, api.SetPause) and bool(request.reason)
 
 
+def _is_lower_share(archive: Archive, request: api.SetRollout) -> bool:
+    """Return whether `request` raises no share, neither now nor in the rollout that its author saw.
+
+    An entry that is not a whole rollout would take too long to replay, so only the current one counts then.
+    """
+    if not request.fraction:
+        return True
+    rollouts = [archive.state.rollout]
+    body_types, max_index = (Genesis, *get_args(RolloutEntry)), request.write_id.after_index
+    for entry in islice(archive.entries.iterate_admin_entries(*body_types, max_index=max_index), 1):
+        if isinstance(body := entry.body, Genesis | Rollout):
+            rollouts.append(body.rollout if isinstance(body, Genesis) else body)
+    return not any(
+        raises_share(rollout, request.fraction, request.labels, request.keeps_label_shares)
+        for rollout in rollouts
+    )
+
+
 def _is_stopped_device_relabelled(archive: Archive, enrolment: Enrolment, rollout: Rollout | None) -> bool:
     """Return whether new labels give a positive share to an enrolled device whose share is 0."""
     agent_ids = (
@@ -55,11 +76,13 @@ def _is_undone(archive: Archive, request: api.WriteRequest, body: EntryBody, uns
         return False
     match body, unseen_body:
         case Rollout() | RolloutCommand(), Rollout() | RolloutCommand():
-            return not is_stop(request)
+            return not (isinstance(request, api.SetRollout) and _is_lower_share(archive, request))
         case OperatorChange(name), OperatorChange(unseen_name):
             return name == unseen_name and isinstance(request, api.AddOperator)
         case Promotion(), Promotion() | Rollback():
             return True
+        case Rollback(source_version), Promotion(policy):
+            return source_version < policy.source_version
         case Enrolment() as enrolment, Rollout() as rollout:
             return _is_stopped_device_relabelled(archive, enrolment, rollout)
         case Enrolment() as enrolment, RolloutCommand():

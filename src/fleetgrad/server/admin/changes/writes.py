@@ -1,6 +1,7 @@
 """Turning a write request into the entry that follows an archive's head."""
 
 import contextlib
+import os
 import time
 from collections.abc import Collection, Sequence
 from typing import Any
@@ -11,6 +12,7 @@ import numpy as np
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.safety import check_job_safety
 from fleetgrad.coordinator.entries import (
+    COMMIT_ID_SIZE,
     LOG_FORMAT,
     ChainError,
     Device,
@@ -41,9 +43,9 @@ from fleetgrad.coordinator.job import find_job_part, read_job
 from fleetgrad.coordinator.job_update import create_job_update
 from fleetgrad.coordinator.operators import add_operator, read_operators, revoke_operator
 from fleetgrad.coordinator.pauses import AUTOMATIC_PAUSE_PREFIX
-from fleetgrad.coordinator.promotion import create_promotion, create_resumption, find_origin_version
+from fleetgrad.coordinator.promotion import create_promotion, create_resumption
 from fleetgrad.coordinator.ramps import create_rollout_entry
-from fleetgrad.coordinator.rollback import create_rollback
+from fleetgrad.coordinator.rollback import plan_rollback
 from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api, documents
@@ -63,12 +65,16 @@ from fleetgrad.server.admin.changes.key_history import KeyHistory
 from fleetgrad.server.admin.queries.device_queries import get_devices
 from fleetgrad.storage.archive import Archive
 
+_PRELIMINARY_BODIES = {(api.UpdateJob, Resumption), (api.RollBackPolicy, JobPart)}
+
 
 class WritePlan(msgspec.Struct, frozen=True):
     result: documents.WriteResult
     entry: bytes | None = None
     """To be appended at `result.head_index`. None if the write is committed or changes nothing."""
     body: EntryBody | None = None
+    is_preliminary: bool = False
+    """True if `entry` must precede the request's own, which is planned once `entry` is committed."""
 
 
 def _describe_write(archive: Archive, entry: Entry) -> documents.WriteResult:
@@ -237,10 +243,7 @@ def _create_body(
                 raise InputError(f"reason={request.reason!r} starts with a prefix that only the learner uses")
             return OperatorPause(request.reason)
         case api.RollBackPolicy():
-            version = request.source_version
-            if archive.state.stable_policy:  # the state compares it with the stable policy's origin
-                version = find_origin_version(archive, version)
-            return create_rollback(archive, version, request.reason)
+            return plan_rollback(archive, request.source_version, request.reason)
         case api.SetRollout(fraction=fraction, labels=labels, keeps_label_shares=keeps_label_shares):
             ramp = Ramp(
                 labels, fraction, keeps_label_shares, request.ramp_seconds or 0.0, request.write_id.commit_id
@@ -257,7 +260,7 @@ def _create_body(
         case api.AddJobPart():
             return JobPart(request.data)
         case api.UpdateJob():
-            return _create_job_update(archive, request)
+            return create_resumption(archive) or _create_job_update(archive, request)
         case api.ConfigureTraining():
             return _create_reconfiguration(archive, request.settings)
         case api.ChangeRepository():
@@ -294,7 +297,7 @@ def _create_body(
 
 def _is_still_valid(plan: WritePlan, concurrent_entries: Sequence[Entry]) -> bool:
     """Rounds change nothing that a body depends on, except the parent of a new version."""
-    return not isinstance(plan.body, Rollback | JobUpdate | Promotion | Resumption) and all(
+    return not isinstance(plan.body, Rollback | JobUpdate | Promotion | Resumption | JobPart) and all(
         entry.index < plan.result.head_index for entry in concurrent_entries
     )
 
@@ -342,7 +345,9 @@ def plan_write(
         return WritePlan(documents.WriteResult(state.head_index, state.version, 0, time.time()))
     check_conflicts(archive, request, body, concurrent_entries)
     operator_name = caller.name if caller else ""
-    entry = Entry(state.head_index + 1, state.head_hash, write_id.commit_id, time.time(), body, operator_name)
+    is_preliminary = (type(request), type(body)) in _PRELIMINARY_BODIES
+    commit_id = os.urandom(COMMIT_ID_SIZE) if is_preliminary else write_id.commit_id
+    entry = Entry(state.head_index + 1, state.head_hash, commit_id, time.time(), body, operator_name)
     if isinstance(request, api.CheckEnrolment):
         return WritePlan(_describe_write(archive, entry))
     data = encode_entry(entry)
@@ -350,4 +355,4 @@ def plan_write(
         validate_entry(archive, data)
     except ChainError as error:
         raise InputError(f"{type(request).__name__} would make an invalid entry: {error}") from error
-    return WritePlan(_describe_write(archive, entry), data, body)
+    return WritePlan(_describe_write(archive, entry), data, body, is_preliminary)
