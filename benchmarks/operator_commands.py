@@ -122,7 +122,7 @@ def time_long_history(case):
         print(json.dumps({"case": case, "archive_bytes": report["size_bytes"]}))
         time_command(case, "training rollback 10000")
         assert time_command(f"{case}, again", "backup create backup")["version"] == WEEK_VERSION_COUNT + 1
-    report = time_command(case, "backup restore backup --directory restored")
+    report = time_command(case, "backup restore backup --take-over --directory restored")
     assert report["backup_version"] == WEEK_VERSION_COUNT + 1
 
 

@@ -9,6 +9,7 @@ import pytest
 from aiohttp import web
 
 from fleetgrad.config.replica import load_endpoints
+from fleetgrad.coordinator.entries import RestoreKind
 from fleetgrad.deployment.addresses import plan_addresses, reserve_local_ports
 from fleetgrad.deployment.backup import create_backup
 from fleetgrad.deployment.creation import create_cluster
@@ -46,7 +47,7 @@ def directory(tmp_path):
 def assert_restore_is_refused(backup_directory, **options):
     restored = backup_directory.with_name("restored")
     with pytest.raises(InputError, match=r"server key in \S+ is damaged"):
-        restore_backup(backup_directory, RestoreRequest(restored), **options)
+        restore_backup(backup_directory, RestoreRequest(restored, RestoreKind.COPY), **options)
     assert not restored.exists()
 
 
@@ -68,7 +69,10 @@ def test_endpoints_file_exposes_the_key_of_an_earlier_release(directory):
     assert_restore_is_refused(survivor)
     flip_key_bit(survivor)
     restore_backup(
-        survivor, RestoreRequest(directory.with_name("restored"), addresses=load_config(directory).replicas)
+        survivor,
+        RestoreRequest(
+            directory.with_name("restored"), RestoreKind.TAKEOVER, addresses=load_config(directory).replicas
+        ),
     )
     assert load_endpoints(directory.with_name("restored")) == load_endpoints(directory)
 
@@ -131,6 +135,6 @@ def test_replica_with_a_damaged_key_serves_only_after_its_repair(directory, has_
     (directory / "endpoints.json").unlink()
     flip_key_bit(backup_directory)
     assert_restore_is_refused(backup_directory)
-    request = RestoreRequest(directory.with_name("restored"), replaces_server_key=True)
+    request = RestoreRequest(directory.with_name("restored"), RestoreKind.COPY, replaces_server_key=True)
     report = restore_backup(backup_directory, request)
     assert f"every change after {report.backup_time} is missing" in report.warning

@@ -114,7 +114,7 @@ def test_failed_migration_changes_nothing(tmp_path, expected, monkeypatch):
 
 @pytest.mark.usefixtures("fixture_addresses")  # a restore is refused while the original runs
 def test_backup_is_restored(tmp_path, expected):
-    report = run_command(tmp_path / "restored", "backup", "restore", tmp_path / "backup")
+    report = run_command(tmp_path / "restored", "backup", "restore", "--fork", tmp_path / "backup")
     assert report["backup_version"] == len(expected["policy_digests"]) - 1
     (path,) = tmp_path.glob("restored/replica-2/data/initial-archive-*.sqlite")
     assert_archive_is_whole(path, expected, True)
@@ -123,7 +123,9 @@ def test_backup_is_restored(tmp_path, expected):
 @pytest.mark.parametrize("commit", ["0607e47", "dba63b6", "e955dcd"])
 @pytest.mark.usefixtures("fixture_addresses")
 def test_receipts_of_changes_in_the_backup_are_not_listed(tmp_path, expected):
-    report = run_command(tmp_path / "restored", "backup", "restore", "backup", "--receipts", "cluster")
+    report = run_command(
+        tmp_path / "restored", "backup", "restore", "--fork", "backup", "--receipts", "cluster"
+    )
     assert (report["unapplied_changes"], report["skipped_receipts"]) == ([], [])
     assert report["receipt_count"] >= 5
 
@@ -137,7 +139,7 @@ def test_missing_directory_that_took_the_backup_is_named(tmp_path, expected, is_
     path.write_bytes(msgspec.json.encode(source))
     if is_moved:
         directory.rename(tmp_path / "moved")
-    report = run_command(tmp_path / "restored", "backup", "restore", path.parent)
+    report = run_command(tmp_path / "restored", "backup", "restore", "--fork", path.parent)
     assert (f"{directory}, is missing" in report["warning"]) == is_moved
     assert bool(report["unapplied_changes"]) != is_moved
 
@@ -146,7 +148,7 @@ def test_missing_directory_that_took_the_backup_is_named(tmp_path, expected, is_
 @pytest.mark.usefixtures("fixture_addresses")
 def test_restore_of_that_release_is_recognized_and_exceeded(tmp_path, expected, commit):
     receipts = "--receipts", "restored-administrator"
-    report = run_command(tmp_path / "restored", "backup", "restore", "restored-backup", *receipts)
+    report = run_command(tmp_path / "restored", "backup", "restore", "--fork", "restored-backup", *receipts)
     assert 10**12 < expected["restored_version"] == report["backup_version"] < 2**42 <= report["version"]
     commands = [change["command"] for change in report["unapplied_changes"] if not change["caution"]]
     assert commands == ["fleetgrad agents revoke device-2"]
@@ -162,7 +164,7 @@ def test_restore_of_that_release_is_recognized_and_exceeded(tmp_path, expected, 
 @pytest.mark.usefixtures("fixture_addresses")
 def test_script_applies_the_receipted_changes(tmp_path, expected):
     directory = tmp_path / "restored"
-    run_command(directory, "backup", "restore", "earlier-backup", "--receipts", "cluster")
+    run_command(directory, "backup", "restore", "--fork", "earlier-backup", "--receipts", "cluster")
     with LocalCluster(directory):
         admin = AdminClient(directory)
         assert not admin.get_device("device-1").is_revoked

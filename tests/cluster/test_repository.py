@@ -138,7 +138,7 @@ def test_cluster_that_was_restored_during_an_outage_records_itself_in_the_old_re
     with LocalCluster(directory, JOB):
         run_command(directory, "backup", "create", tmp_path / "backup")
     url.rename(tmp_path / "unmounted")
-    report = run_command(restored, "backup", "restore", tmp_path / "backup")
+    report = run_command(restored, "backup", "restore", tmp_path / "backup", "--fork")
     with LocalCluster(restored):
         enrol_wire_device(AdminClient(restored), "device")
         assert not url.exists()

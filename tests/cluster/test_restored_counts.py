@@ -18,7 +18,7 @@ def test_restored_cluster_counts_and_lists_a_device_without_a_report(tmp_path):
         AdminClient(original).enrol_devices([Device("offline", os.urandom(32))])
         assert run_command(original, "rollout", "set", "0")["unstopped_count"] == 0
         run_command(original, "backup", "create", tmp_path / "backup")
-    run_command(restored, "backup", "restore", tmp_path / "backup")
+    run_command(restored, "backup", "restore", tmp_path / "backup", "--take-over")
     with LocalCluster(restored):
         summary = run_command(restored, "rollout", "show")
         assert (summary["unstopped_count"], summary["rolled_back_count"]) == (1, 1)

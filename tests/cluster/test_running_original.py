@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from fleetgrad.config.replica import ClusterLayout
+from fleetgrad.coordinator.entries import RestoreKind
 from fleetgrad.deployment.addresses import plan_addresses, reserve_local_ports
 from fleetgrad.deployment.backup import SOURCE_FILE, BackupSource
 from fleetgrad.deployment.creation import create_cluster
@@ -35,11 +36,11 @@ def test_restore_is_refused_until_the_original_stops(tmp_path, evidence):
                 begin_rotation(ClusterLayout(directory))
                 finish_rotation(ClusterLayout(directory), [replica.name for replica in config.replicas])
 
-        def restore_survivor():
+        def restore_survivor(kind=RestoreKind.COPY):
             addresses = plan_addresses(base_port=old_port if evidence == "hosts" else new_port)
             return restore_backup(
                 survivor,
-                RestoreRequest(tmp_path / "restored", addresses=tuple(addresses)),
+                RestoreRequest(tmp_path / "restored", kind, addresses=tuple(addresses)),
                 receipts_directories=[directory / "administrator"] if evidence == "receipts" else [],
             )
 
@@ -50,4 +51,4 @@ def test_restore_is_refused_until_the_original_stops(tmp_path, evidence):
 
         with pytest.raises(InputError, match="replica-1 of the backup's cluster still runs"):
             asyncio.run(restore_while_serving())
-        assert restore_survivor().backup_version == 0
+        assert restore_survivor(RestoreKind.TAKEOVER).backup_version == 0

@@ -62,11 +62,11 @@ def test_stored_foreign_environment_is_audited_and_gets_no_new_server_key(tmp_pa
     cluster.append_body(JobUpdate(*content, archive.state.device_settings, False, None, ["name"], "", True))
     assert list_audit(archive)[0].action == "update"
     lose_repository(cluster)  # it would supply the later update
-    arguments = cluster.create_backup(), "--replace-server-key"
+    arguments = cluster.create_backup(), "--fork", "--replace-server-key"
     with pytest.raises(InputError, match="could read the new server key"):
         cluster.restore_backup(*arguments)
     cluster.answer_request(create_request(archive, job.config, job.inputs))
-    cluster.restore_backup(cluster.create_backup("undone"), "--replace-server-key")
+    cluster.restore_backup(cluster.create_backup("undone"), "--fork", "--replace-server-key")
     assert read_job(cluster.archive) == job
     cluster.restore_backup(*arguments, "--trust-environment", FOREIGN_ENVIRONMENT.name)
     assert read_job(cluster.archive).config.environment == FOREIGN_ENVIRONMENT

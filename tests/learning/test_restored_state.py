@@ -29,7 +29,7 @@ def read_optimizer_state(cluster):
 
 def test_restores_keep_the_baseline_and_count_no_skipped_versions(cluster):
     for restore_count in (1, 2):
-        cluster.restore_backup(cluster.create_backup(f"backup-{restore_count}"))
+        cluster.restore_backup(cluster.create_backup(f"backup-{restore_count}"), "--take-over")
         state, version = read_optimizer_state(cluster), cluster.archive.state.version
         assert (state[:4], state.retained_members) == (STATE[:4], STATE.retained_members)
         assert version - state.rollback_version == 3 + restore_count
@@ -39,7 +39,7 @@ def test_restores_keep_the_baseline_and_count_no_skipped_versions(cluster):
 def test_restore_keeps_the_state_of_a_planned_rollback(cluster):
     planned_state = encode_optimizer_state(STATE._replace(safe_version=5, rollback_version=5))
     cluster.append_body(OperatorPause(AUTOMATIC_PAUSE_PREFIX, RollbackPlan(2, planned_state, "loss", 20)))
-    cluster.restore_backup(cluster.create_backup())
+    cluster.restore_backup(cluster.create_backup(), "--take-over")
     version = cluster.archive.state.version
     assert read_optimizer_state(cluster)[:5] == (*STATE[:3], version, version)
 
@@ -47,12 +47,12 @@ def test_restore_keeps_the_state_of_a_planned_rollback(cluster):
 def test_replayed_rollback_of_an_operator_resets_the_baseline(cluster):
     backup_directory = cluster.create_backup()
     cluster.run_command("training", "rollback", 1)
-    cluster.restore_backup(backup_directory)
+    cluster.restore_backup(backup_directory, "--take-over")
     assert cluster.archive.state.optimizer_state == b""
 
 
 def test_learner_reads_no_skipped_version(cluster):
-    cluster.restore_backup(cluster.create_backup())
+    cluster.restore_backup(cluster.create_backup(), "--take-over")
     fleet, state = Fleet(), cluster.archive.state
     fleet.versions |= dict.fromkeys([1, 2, 3, 4, state.version], fleet.versions[0])
     fleet.context = replace(

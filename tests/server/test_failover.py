@@ -134,7 +134,7 @@ def test_restore_keeps_deduplication_and_revocation_and_reuses_no_version(cluste
     repository_url = admin.get_repository().url
     cluster.stop_replicas(*cluster.names)
     shutil.rmtree(repository_url)
-    report = run_command(directory, "backup", "restore", earlier_directory)
+    report = run_command(directory, "backup", "restore", earlier_directory, "--fork")
     assert report["source_version"] == outcome.value < lost_version < report["version"]
 
     with LocalCluster(directory):

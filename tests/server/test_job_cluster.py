@@ -45,7 +45,7 @@ def test_cluster_updates_exports_and_restores_without_its_input_files(tmp_path):
         run_command(directory, "backup", "create", tmp_path / "backup")
         assert run_command(directory, "versions", "verify")["is_valid"]
     directory = tmp_path / "restored"
-    run_command(directory, "backup", "restore", tmp_path / "backup")
+    run_command(directory, "backup", "restore", tmp_path / "backup", "--take-over")
     with LocalCluster(directory):
         admin = AdminClient(directory)
         assert run_command(directory, "training", "job") == description

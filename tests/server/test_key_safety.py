@@ -156,9 +156,9 @@ def test_restore_keeps_later_device_changes_or_refuses_to_replace_their_keys(tmp
             replace(d, lacks_rollback=True, is_permitted=True) for d in admin.iterate_devices({})
         ]
         with pytest.raises(InputError, match="replica-0 of the backup's cluster still runs"):
-            run_command(tmp_path / "complete", *restore)
+            run_command(tmp_path / "complete", *restore, "--fork")
 
-    report = run_command(tmp_path / "complete", *restore)
+    report = run_command(tmp_path / "complete", *restore, "--take-over")
     assert (report["backup_version"], report["source_version"]) == (1, 2)
     with LocalCluster(tmp_path / "complete"):
         assert run_command(tmp_path / "complete", *enrol, tmp_path / "empty")["provisioned_count"] == 0
@@ -168,7 +168,7 @@ def test_restore_keeps_later_device_changes_or_refuses_to_replace_their_keys(tmp
         assert ("'rotated'" in quarantined, "'late'" in quarantined) == (True, False)
 
     shutil.rmtree(tmp_path / "original-repository")
-    report = run_command(tmp_path / "incomplete", *restore)
+    report = run_command(tmp_path / "incomplete", *restore, "--fork")
     assert f"every change after {report['backup_time']} is missing" in report["warning"]
     with LocalCluster(tmp_path / "incomplete"):
         unrecorded_path = write_names(tmp_path / "unrecorded.csv", ["unrecorded"])

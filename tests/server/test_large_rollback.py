@@ -41,7 +41,7 @@ def test_large_rollbacks_are_stored_verified_and_restored(cluster):
         with contextlib.closing(Archive(backup_directory / "archive.sqlite")) as archive:
             assert archive.get_coefficients(version).digest == digest
     cluster.run_command("training", "rollback", 1)
-    cluster.restore_backup(backup_directory)
+    cluster.restore_backup(backup_directory, "--take-over")
     assert cluster.archive.state.policy_digest == digests[1]
 
 

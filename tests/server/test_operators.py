@@ -357,7 +357,7 @@ def test_restore_from_before_a_revocation_does_not_undo_it(operators, has_reposi
     cluster.upload_log()
     if not has_repository:
         shutil.rmtree(cluster.repository_url)
-    cluster.restore_backup(backup_directory)
+    cluster.restore_backup(backup_directory, "--take-over" if has_repository else "--fork")
     restored = Operators(cluster)
     states = {r.name: r.state for r in restored.create_authenticator().describe_operators(cluster.archive)}
     expected_states = {"ann": "revoked", "bo": "superseded"} if has_repository else {"ann": "superseded"}

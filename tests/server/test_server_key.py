@@ -27,7 +27,9 @@ def test_restore_with_a_new_server_key_keeps_history_and_devices_and_refuses_the
     logs = "".join(path.read_text() for path in tmp_path.glob("leaked/*/replica.log"))
     assert logs.count("exported the server key") == 1
 
-    report = run_command(directory, "backup", "restore", backup_directory, "--replace-server-key")
+    report = run_command(
+        directory, "backup", "restore", backup_directory, "--take-over", "--replace-server-key"
+    )
     with LocalCluster(directory) as cluster:
         admin = AdminClient(directory)
         new_key, replica = admin.get_server_key(), admin.replicas[0]

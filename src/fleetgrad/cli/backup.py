@@ -52,14 +52,20 @@ def restore_backup(
     recovery_key_path: Annotated[
         Path | None, typer.Option("--recovery-key", help="The repository's `recovery.key` file.")
     ] = None,
-    # Neither of these is the default, because a takeover ends the old cluster and a test serves no device
-    # (journal/decisions/restore-from-the-repository.md).
+    # None of the three is the default: a takeover ends the old cluster, a test serves no device, and a fork
+    # may lack confirmed changes (journal/decisions/repository-moves.md).
     takes_over: Annotated[
         bool, typer.Option("--take-over", help="Fence the old cluster, and continue its repository.")
     ] = False,
     is_test: Annotated[
         bool,
         typer.Option("--allow-running-original", help="Only read, and make a cluster that devices reject."),
+    ] = False,
+    is_fork: Annotated[
+        bool, typer.Option("--fork", help="Continue without the changes of a repository that is lost.")
+    ] = False,
+    abandons_forks: Annotated[
+        bool, typer.Option("--abandon-forks", help="Take over although a fork has later confirmed changes.")
     ] = False,
     # Off by default because no device has contact until `keys replace`. It needs no intact copy of the key;
     # turn it on if that is lost, or a replica was compromised (journal/decisions/offline-root-key.md).
@@ -89,8 +95,12 @@ def restore_backup(
     """
     from fleetgrad.deployment import restore  # imports SciPy, which a backup does not need
 
-    if takes_over and is_test:
-        raise InputError("--take-over fences the original cluster, so it excludes --allow-running-original")
+    if takes_over + is_test + is_fork != 1:
+        raise InputError(
+            "a restore needs exactly one of --take-over, which has every confirmed change and fences the old "
+            "cluster; --allow-running-original, which only reads and makes a test cluster; and --fork, which "
+            "continues without the changes of a repository that is lost"
+        )
     request = restore.RestoreRequest(
         directory.absolute(),
         RestoreKind.TAKEOVER if takes_over else RestoreKind.TEST if is_test else RestoreKind.COPY,
@@ -99,14 +109,13 @@ def restore_backup(
         trusted_environment_name,
         new_repository_url,
         min_version,
+        abandons_forks,
     )
     if not _is_repository(source, recovery_key_path is not None):
         recovery_key = read_recovery_key(recovery_key_path) if recovery_key_path else None
         report = restore.restore_backup(Path(source), request, receipts_directories or (), recovery_key)
     elif recovery_key_path is None:
-        raise InputError(
-            "a restore from a repository needs --recovery-key, and --take-over or --allow-running-original"
-        )
+        raise InputError("a restore from a repository needs --recovery-key")
     elif receipts_directories:
         raise InputError("a repository has every confirmed change; omit --receipts")
     else:

@@ -357,6 +357,8 @@ class Restore(Rollback, frozen=True, tag="restore"):
     repository: RepositoryLink | None = None
     """Replaces `State.repository`, so that only a takeover writes to the lost cluster's repository."""
     fork: Fork | None = None
+    membership: Membership | None = None
+    """The restored cluster's replicas, which devices learn from it. Release 0.8.0 recorded none."""
 
 
 class Reconfiguration(_Record, frozen=True, tag="reconfiguration"):
@@ -413,6 +415,8 @@ class RepositoryChange(_Record, frozen=True, tag="repository"):
     previous_repository: RepositoryLink | None = None
     is_automatic: bool = False
     """True if an upgrade or a restore adds it, and no operator's command."""
+    closes_previous: bool = False
+    """`repository` gets this entry only after `previous_repository`. See `storage.repository_move`."""
 
 
 class Fenced(_Record, frozen=True, tag="fenced"):

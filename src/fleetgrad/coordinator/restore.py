@@ -4,6 +4,9 @@ Invariant: they set every share to 0 and raise the version above any that the lo
 Devices, exclusions, pauses, settings and the learner's state stay as the log has them.
 """
 
+from collections.abc import Sequence
+
+from fleetgrad.config.replica import Membership, ReplicaEndpoints, ReplicaRecord
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import (
     LOG_FORMAT,
@@ -37,6 +40,7 @@ def _create_restore(
     known_version: int,
     repository: RepositoryLink | None,
     replaces_server_key: bool,
+    addresses: Sequence[ReplicaEndpoints],
 ) -> Restore:
     state = committed.state
     source_version = state.version if state.candidate_version is None else state.candidate_version
@@ -50,7 +54,8 @@ def _create_restore(
     fork = None
     if kind is RestoreKind.COPY and (link := state.repository):
         fork = Fork(link.url, link.repository_id, version, replaces_server_key)
-    return Restore(source_version, step, kind=kind, repository=repository, fork=fork)
+    membership = Membership(1, tuple(map(ReplicaRecord, addresses))) if addresses else None
+    return Restore(source_version, step, kind=kind, repository=repository, fork=fork, membership=membership)
 
 
 def create_restore_entries(
@@ -60,6 +65,7 @@ def create_restore_entries(
     known_version: int = 0,
     repository: RepositoryLink | None = None,
     replaces_server_key: bool = False,
+    addresses: Sequence[ReplicaEndpoints] = (),
 ) -> list[bytes]:
     """Return the successors of `committed.state`. They never pass through etcd, so they have no size limit.
 
@@ -68,11 +74,12 @@ def create_restore_entries(
     Args:
         known_version: The highest version that another continuation of this log is known to have reached.
         repository: Set for a takeover. Any other restored cluster gets a new one.
+        addresses: Of the restored cluster. A device may know only some of them.
     """
     state, entries = committed.state, []
     bodies: list[EntryBody] = [FormatUpgrade(LOG_FORMAT)] if state.log_format < LOG_FORMAT else []
     bodies.append(change_rollout(state.rollout, 0.0, {}, False, RESTORE_REASON))
-    bodies.append(_create_restore(committed, kind, known_version, repository, replaces_server_key))
+    bodies.append(_create_restore(committed, kind, known_version, repository, replaces_server_key, addresses))
     for body in bodies:
         entries.append(data := create_entry(state, body, unix_time))
         state = apply_entry(state, decode_entry(data), hash_entry(data))

@@ -94,7 +94,7 @@ class State(msgspec.Struct, frozen=True):
     fence_reason: str = ""
     """If set, this cluster commits nothing more, and grants no lease."""
     membership: Membership | None = None
-    """None while the cluster has the replicas with which it was created or restored."""
+    """None while the cluster has the replicas with which it was created."""
     operator_index: int = 0
     """Of the last `OperatorChange` entry, or 0."""
     stable_policy: StablePolicy | None = None
@@ -200,7 +200,7 @@ def _apply_restore(state: State, body: Restore) -> State:
         repository_change_index=0,
         forks=() if body.kind is RestoreKind.TEST else forks,
         fence_reason="",
-        membership=None,
+        membership=body.membership,
         keys=state.keys and replace(state.keys, proposed=None),
     )
 

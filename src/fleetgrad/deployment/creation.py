@@ -358,8 +358,8 @@ def _write_log(
         elif not _ends_with_takeover(archive):
             bodies = [FormatUpgrade(LOG_FORMAT)] if archive.state.log_format < LOG_FORMAT else []
             bodies.append(RepositoryChange(create_link(), is_automatic=True))
-            if membership := archive.state.membership:  # A `Restore` entry would have ended it.
-                records = tuple(map(ReplicaRecord, addresses))
+            records = tuple(map(ReplicaRecord, addresses))
+            if (membership := archive.state.membership) and membership.records != records:
                 bodies.append(MembershipChange(Membership(membership.version + 1, records)))
         if isinstance(source, Path) and (change := _create_key_change(archive, private_key, root_key_path)):
             bodies.append(change)

@@ -11,7 +11,6 @@ from itertools import chain
 import msgspec
 
 from fleetgrad.coordinator.entries import ChainError, RepositoryLink, decode_entry, hash_entry
-from fleetgrad.coordinator.state import State
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.repository import keys
@@ -96,15 +95,6 @@ class Repository:
             raise InputError(
                 f"repository={self.url} has no conditional writes: it overwrote an object despite "
                 "If-None-Match, so a restore could not fence the old cluster; use another store"
-            )
-
-    def check_is_current(self, state: State) -> None:
-        """Refuse a repository that may lack confirmed changes. `state` follows from all of its entries."""
-        if state.repository is None or state.repository.repository_id != self.repository_id:
-            advice = f"repository={state.repository.url}" if state.repository else "a backup"
-            raise InputError(
-                f"repository={self.url} ends at index={state.head_index}, where it was not the cluster's "
-                f"repository: it was replaced, or its first upload did not finish; restore from {advice}"
             )
 
     def create_link(

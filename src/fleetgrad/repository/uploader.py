@@ -117,6 +117,20 @@ class Uploader:
             self.is_last_writer = head is segment
         return self.stored_index == last_index
 
+    def has_stored_entry(self, log: LocalLog, index: int) -> bool:
+        """Return whether this epoch stored the entry at `index`. A later fence does not matter."""
+        if (head := self._read_head()).head_index < index:
+            return False
+        self._accept_head(self._repository.find_object(index=index, head=head), log, index)
+        return True
+
+    def close_repository(self, log: LocalLog, last_index: int) -> None:
+        """Store and witness the log through `last_index`, the entry that replaces the repository."""
+        if not self.has_stored_entry(log, last_index):
+            while not self.upload_segment(log, last_index):
+                pass
+        self.confirm_upload()
+
     def confirm_upload(self) -> int:
         """Return an index through which a restore either has the log, or names a missing object."""
         assert self._head is not None

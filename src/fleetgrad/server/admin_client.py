@@ -236,13 +236,20 @@ class AdminClient:
         return self.send_request(api.GetRepository(), _OPTIONAL_LINK)
 
     def create_repository(
-        self, url: str, current: RepositoryLink | None, recovery_public_key: bytes | None
+        self,
+        url: str,
+        current: RepositoryLink | None,
+        recovery_public_key: bytes | None,
+        abandons_current: bool = False,
     ) -> WriteResult:
         """Replace `current`, a result of `get_repository`. `confirm_log` waits for the upload."""
         parent_id = current.repository_id if current else ""
         is_new_key = recovery_public_key not in (None, current and current.recovery_public_key)
         return (self.send_as_replica if is_new_key else self.send_request)(
-            api.CreateRepository(self.create_write_id(), parent_id, url, recovery_public_key), WriteResult
+            api.CreateRepository(
+                self.create_write_id(), parent_id, url, recovery_public_key, abandons_current
+            ),
+            WriteResult,
         )
 
     def get_job(self) -> ClusterJob:

@@ -73,7 +73,7 @@ def test_receipt_is_found(cluster, monkeypatch, location):
         record = Receipt(4, 4, restore=RestoreRecord(public_key := OTHER_KEY))
         write_receipt(cluster.operators[0] / "receipts", cluster.public_key, record)
         with pytest.raises(InputError, match="replaced this server key"):
-            cluster.restore_backup(backup_directory)
+            cluster.restore_backup(backup_directory, "--take-over")
         options = ["--replace-server-key"]
     if location in ("cluster", "bundle"):
         options = ["--receipts", "old" if location == "cluster" else directory]
@@ -84,7 +84,7 @@ def test_receipt_is_found(cluster, monkeypatch, location):
     if location == "bundle":
         bundle = zlib.compress(msgspec.msgpack.encode({path.name: REVOCATION}))
         path.rename(directory.with_name("replayed-receipts-00-version-4")).write_bytes(bundle)
-    [change] = cluster.restore_backup(backup_directory, *options)["unapplied_changes"]
+    [change] = cluster.restore_backup(backup_directory, "--take-over", *options)["unapplied_changes"]
     assert (change["command"], change["caution"]) == ("fleetgrad agents revoke a", "")
 
 

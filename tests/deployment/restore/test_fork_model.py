@@ -50,9 +50,10 @@ class ForkMachine(RuleBasedStateMachine):
 
     @rule(index=indexes, has_outage=st.booleans())
     def restore_backup(self, index, has_outage):
+        options = ["--fork"] if has_outage else ["--take-over", "--abandon-forks"]
         try:
             with suspend_repository(self.cluster) if has_outage else contextlib.nullcontext():
-                report = self.cluster.restore_backup(self.backups[-1 - index % len(self.backups)])
+                report = self.cluster.restore_backup(self.backups[-1 - index % len(self.backups)], *options)
         except InputError as error:
             assert (
                 "restore from that repository" in str(error)
@@ -66,7 +67,7 @@ class ForkMachine(RuleBasedStateMachine):
 
     @rule()
     def take_over(self):
-        self.check_restore(self.cluster.take_over(), has_outage=False)
+        self.check_restore(self.cluster.take_over("--abandon-forks"), has_outage=False)
 
     def check_restore(self, report, has_outage):
         shutil.rmtree(self.cluster.root / "state", ignore_errors=True)

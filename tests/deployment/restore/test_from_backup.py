@@ -8,13 +8,12 @@ from pathlib import Path
 import pytest
 
 from fleetgrad.coordinator.entries import Fenced
-from fleetgrad.deployment.restore import from_backup
 from fleetgrad.errors import InputError
 from fleetgrad.repository.errors import FencedError, RepositoryError
 from tests.deployment.restore.harness import lose_repository, read_files
 
 
-@pytest.mark.parametrize("options", [[], ["--allow-running-original"], ["--take-over"]])
+@pytest.mark.parametrize("options", [["--allow-running-original"], ["--take-over"]])
 def test_later_changes_are_read_from_the_repository(cluster, options):
     backup_directory = cluster.create_backup()
     cluster.run_command("agents", "revoke", "a")
@@ -40,7 +39,7 @@ def test_later_changes_are_read_from_the_repository(cluster, options):
 
 def test_later_takeover_on_another_machine_has_the_changes_of_a_restored_backup(cluster):
     original_directory = cluster.directory
-    version = cluster.restore_backup(cluster.create_backup())["version"]
+    version = cluster.restore_backup(cluster.create_backup(), "--take-over")["version"]
     cluster.run_command("agents", "revoke", "a")
     shutil.rmtree(cluster.root / "state", ignore_errors=True)
     assert (version, cluster.take_over()["version"]) == (2**42, 2**42 + 2**26)
@@ -50,16 +49,26 @@ def test_later_takeover_on_another_machine_has_the_changes_of_a_restored_backup(
         cluster.upload_log()
 
 
+@pytest.mark.parametrize("is_reachable", [True, False])
 @pytest.mark.parametrize(
-    ("options", "message"),
-    [(["--hosts", "127.0.0.2,127.0.0.3,127.0.0.4"], "pass --take-over"), (["--repository", "new"], "omit")],
+    "options", [[], ["--hosts", "127.0.0.2,127.0.0.3,127.0.0.4"], ["--repository", "new"]]
 )
-def test_restore_without_an_option_fences_nothing_if_it_may_be_a_test(cluster, monkeypatch, options, message):
+def test_restore_without_a_choice_changes_nothing_and_names_the_three(
+    cluster, monkeypatch, options, is_reachable
+):
     monkeypatch.chdir(cluster.root)
-    monkeypatch.setattr(from_backup, "is_loopback_host", lambda host: host == "127.0.0.1")
+    if not is_reachable:
+        lose_repository(cluster)
     backup_directory, files = cluster.create_backup(), read_files(cluster.root)
-    with pytest.raises(InputError, match=message):
+    with pytest.raises(InputError, match=r"--take-over.* --allow-running-original.* --fork"):
         cluster.restore_backup(backup_directory, *options)
+    assert read_files(cluster.root) == files
+
+
+def test_fork_of_a_readable_repository_is_refused(cluster):
+    backup_directory, files = cluster.create_backup(), read_files(cluster.root)
+    with pytest.raises(InputError, match="is readable"):
+        cluster.restore_backup(backup_directory, "--fork")
     assert read_files(cluster.root) == files
 
 
@@ -68,13 +77,17 @@ def test_repaired_repository_names_the_cluster_that_was_restored_without_it(clus
     backup_directory, options = cluster.create_backup(), ["--replace-server-key"] * replaces_key
     path = max(read_files(Path(cluster.repository_url, "log")))
     path.rename(cluster.root / "object")
-    fork = cluster.restore_backup(backup_directory, *options)
+    fork = cluster.restore_backup(backup_directory, "--fork", *options)
     (cluster.root / "object").rename(path)
     shutil.rmtree(cluster.root / "state")
     if replaces_key:
         with pytest.raises(InputError, match="replaced this server key"):
             cluster.take_over()
-    report = cluster.take_over(*options)
+    files = read_files(cluster.repository_url)
+    with pytest.raises(InputError, match=f"only in repository={fork['repository']}"):
+        cluster.take_over(*options)
+    assert read_files(cluster.repository_url) == files
+    report = cluster.take_over("--abandon-forks", *options)
     assert fork["repository"] in report["warning"] and report["version"] == fork["version"] + 2**26
     Path(cluster.repository_url, key := f"forks/{fork['version']}").write_text("{}")
     with pytest.raises(RepositoryError, match=key):
@@ -84,7 +97,7 @@ def test_repaired_repository_names_the_cluster_that_was_restored_without_it(clus
 def test_test_of_a_forked_cluster_records_nothing_in_the_old_repository(cluster):
     backup_directory, url = cluster.create_backup(), Path(cluster.repository_url)
     url.rename(cluster.root / "unmounted")
-    cluster.restore_backup(backup_directory)
+    cluster.restore_backup(backup_directory, "--fork")
     assert [fork.url for fork in cluster.archive.state.forks] == [str(url)]
     files = read_files((cluster.root / "unmounted").rename(url))
     cluster.restore_backup(cluster.create_backup("fork"), "--allow-running-original")
@@ -102,7 +115,7 @@ def test_unreadable_later_changes_are_announced(cluster, fault):
         lose_repository(cluster)
     with pytest.raises(RepositoryError):
         cluster.restore_backup(backup_directory, "--take-over")
-    report = cluster.restore_backup(backup_directory)
+    report = cluster.restore_backup(backup_directory, "--fork")
     assert f"every change after {report['backup_time']} is missing" in report["warning"]
     assert (path.name if fault == "damaged" else cluster.repository_url) in report["warning"]
     assert cluster.read_state()[0]["a"].is_revoked == (fault == "damaged")
@@ -124,7 +137,7 @@ def test_takeover_from_a_survivor_adds_its_unarchived_entries_to_the_repository(
         cluster.upload_log()
 
 
-@pytest.mark.parametrize("options", [[], ["--take-over"]])
+@pytest.mark.parametrize("options", [["--fork"], ["--take-over"]])
 def test_backup_of_a_replaced_cluster_is_refused(cluster, options):
     cluster.change_weights()
     backup_directory = cluster.create_backup()
@@ -143,7 +156,9 @@ def test_repeated_restores_of_one_backup_reuse_no_version(cluster, advance_clock
         advance_clock(-7200 if evidence == "record" else 1)
         if evidence == "clock":  # as on another machine
             shutil.rmtree(cluster.root / "state", ignore_errors=True)
-        report = cluster.restore_backup(shutil.copytree(backup_directory, cluster.root / f"copy-{index}"))
+        report = cluster.restore_backup(
+            shutil.copytree(backup_directory, cluster.root / f"copy-{index}"), "--fork"
+        )
         assert state.version + 10**6 < report["version"] < 2**53
         assert evidence == "clock" or state.repository.url in report["warning"]
 
@@ -153,7 +168,7 @@ def test_clock_before_the_creation_or_the_last_restore_reuses_no_version(cluster
     for index, unix_time in enumerate([60.0, time.time() + 2 * 86_400, time.time()]):
         monkeypatch.setattr(time, "time", lambda unix_time=unix_time: unix_time)
         lose_repository(cluster)
-        version = cluster.restore_backup(cluster.create_backup(f"backup-{index}"))["version"]
+        version = cluster.restore_backup(cluster.create_backup(f"backup-{index}"), "--fork")["version"]
         assert version >= max_version + 2**26
         max_version = version
 
@@ -161,17 +176,20 @@ def test_clock_before_the_creation_or_the_last_restore_reuses_no_version(cluster
 @pytest.mark.parametrize("is_takeover", [False, True])
 def test_replaced_server_key_does_not_silently_return(cluster, is_takeover):
     backup_directory, leaked_key = cluster.create_backup(), cluster.public_key
-    cluster.restore_backup(backup_directory, "--replace-server-key", *["--take-over"] * is_takeover)
+    if not is_takeover:
+        lose_repository(cluster)
+    arguments = backup_directory, "--take-over" if is_takeover else "--fork"
+    cluster.restore_backup(*arguments, "--replace-server-key")
     with pytest.raises(InputError, match=r"replaced th\w+ server key"):
-        cluster.restore_backup(backup_directory)
-    cluster.restore_backup(backup_directory, "--replace-server-key")
+        cluster.restore_backup(*arguments)
+    cluster.restore_backup(*arguments, "--replace-server-key")
     assert cluster.public_key != leaked_key
 
 
 def test_restore_needs_no_writable_state_directory(cluster):
     (cluster.root / "state").touch()
     lose_repository(cluster)
-    assert cluster.restore_backup(cluster.create_backup())["backup_version"] == 1
+    assert cluster.restore_backup(cluster.create_backup(), "--fork")["backup_version"] == 1
 
 
 @pytest.mark.parametrize("url", ["s3://bucket/path", "gs://bucket", "https://host/path"])

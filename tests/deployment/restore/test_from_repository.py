@@ -151,8 +151,9 @@ def test_only_a_takeover_writes_the_repository_and_serves_devices(cluster, keys,
 @pytest.mark.parametrize(
     ("options", "message"),
     [
-        ([], "needs --take-over"),
-        (["--take-over", "--allow-running-original"], "excludes --allow-running-original"),
+        ([], "exactly one of --take-over.* --allow-running-original.* --fork"),
+        (["--take-over", "--allow-running-original"], "exactly one of"),
+        (["--fork"], "is readable"),
         (["--take-over", "--repository", "other"], "omit --repository"),
         (["--take-over", "--receipts", "a"], "omit --receipts"),
         (["--take-over", "--recovery-key", "other.key"], "recovery key is not that of"),

@@ -71,7 +71,7 @@ def test_backup_of_a_pruned_archive_is_restored(cluster, has_repository):
     commit_and_prune(cluster)
     if not has_repository:
         lose_repository(cluster)
-    report = cluster.restore_backup(backup_directory)
+    report = cluster.restore_backup(backup_directory, "--take-over" if has_repository else "--fork")
     assert (report["source_version"], cluster.read_state()) == (201 if has_repository else 101, expected)
     if has_repository:
         attach_repository(cluster)
@@ -102,7 +102,7 @@ def test_verification_names_the_missing_policy_of_any_pruned_partition(cluster):
 def test_verification_of_a_repository_that_starts_at_a_snapshot_names_each_missing_object(cluster):
     backup_directory = cluster.create_backup()
     with suspend_repository(cluster):
-        url = cluster.restore_backup(backup_directory)["repository"]
+        url = cluster.restore_backup(backup_directory, "--fork")["repository"]
     key_directory, writer = cluster.directory / "authority", SnapshotWriter(attach_repository(cluster))
     Path(url, "skips").rename(cluster.root / "skips")
     assert not has_whole_history(url, key_directory)

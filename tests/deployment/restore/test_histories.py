@@ -130,6 +130,7 @@ def read_settings(cluster):
 @pytest.mark.parametrize("name", NAMES)
 def test_takeover_continues_exactly_the_log_of_production(cluster, advance_clock, name):
     history, max_version = History(cluster, advance_clock), 0
+    fork_options = ["--abandon-forks"] * ("unmarked-test" in HISTORIES[name])
     for step in [*HISTORIES[name].split(), "return", "restore"]:
         if step in ("restore", "replace-key"):
             expected_log, expected_settings, old_key = (
@@ -138,7 +139,7 @@ def test_takeover_continues_exactly_the_log_of_production(cluster, advance_clock
                 cluster.public_key,
             )
             shutil.rmtree(cluster.directory)
-            assert cluster.take_over(*RESTORE_OPTIONS[step])["version"] > max_version
+            assert cluster.take_over(*RESTORE_OPTIONS[step], *fork_options)["version"] > max_version
             new_count = 2 + (step == "replace-key")  # the stop, the restore, and the record of the key
             assert (read_log(cluster)[:-new_count], read_settings(cluster)) == (
                 expected_log,
@@ -151,7 +152,7 @@ def test_takeover_continues_exactly_the_log_of_production(cluster, advance_clock
             cluster.restore_backup(history.backups[0], *RESTORE_OPTIONS[step])
         elif step == "unmarked-test":  # only a restore that cannot read the repository leaves production
             with suspend_repository(cluster):
-                cluster.restore_backup(history.backups[0])
+                cluster.restore_backup(history.backups[0], "--fork")
         elif cluster.directory.name == "clone" and step != "return":
             with pytest.raises(FencedError):
                 history.run_step(step)

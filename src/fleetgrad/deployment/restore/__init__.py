@@ -2,7 +2,7 @@
 
 Invariant: a restore invents no history. The restored log is a verified prefix of one cluster's log, followed
 by the entries of `coordinator.restore`. After a takeover, that prefix is all that the repository ever got.
-Every restore that devices accept is a takeover, unless it cannot read the repository (`repository.forks`).
+Every restore that devices accept is a takeover, unless the operator asks for a fork (`repository.forks`).
 """
 
 from fleetgrad.deployment.restore.from_backup import restore_backup

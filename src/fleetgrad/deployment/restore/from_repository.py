@@ -4,67 +4,70 @@ import contextlib
 
 import msgspec
 
+from fleetgrad.config.replica import ClusterLayout, load_administrator_config, load_replica_config
 from fleetgrad.coordinator.entries import RestoreKind
+from fleetgrad.deployment.restore.original_cluster import OriginalCluster
 from fleetgrad.deployment.restore.request import RestoreReport, RestoreRequest
 from fleetgrad.deployment.restore.server_keys import RestoreKeys
+from fleetgrad.deployment.restore.source_log import SourceLog
 from fleetgrad.deployment.restore.staging import StagedRestore, reserve_archive_path
-from fleetgrad.errors import InputError
-from fleetgrad.repository.forks import read_fork_records
-from fleetgrad.repository.log import Repository, open_repository
-from fleetgrad.repository.stores import Store
+from fleetgrad.protocol.envelope import derive_public_key
+from fleetgrad.repository.errors import FencedError
+from fleetgrad.repository.log import open_linked_repository, open_repository
+from fleetgrad.repository.stores import Store, open_store
+from fleetgrad.server.archiver.initial_log import INITIAL_LOG_FILE, InitialLog
+from fleetgrad.server.tls import load_server_private_key
 from fleetgrad.storage.archive import Archive
-from fleetgrad.storage.repository_download import download_log
-from fleetgrad.storage.repository_history import attach_history
 
 _TAKEOVER_FILE = "takeover.json"
 
 
 class _Takeover(msgspec.Struct, frozen=True):
+    source_url: str
     request: str
     report: RestoreReport
 
 
-def _find_completed_takeover(repository: Repository, request: RestoreRequest) -> RestoreReport | None:
-    """Return the report of an identical command whose cluster is still unstarted and unfenced."""
+def _find_completed_takeover(source_url: str, request: RestoreRequest) -> RestoreReport | None:
+    """Return the report of an identical command whose directory still has exactly its repository's log."""
     with contextlib.suppress(OSError, ValueError):
         takeover = msgspec.json.decode((request.directory / _TAKEOVER_FILE).read_bytes(), type=_Takeover)
-        report, head = takeover.report, repository.read_head()
-        if (
-            (takeover.request, report.repository) == (repr(request), repository.url)
-            and (head.version, head.is_fence) == (report.version, False)
-            and not any(request.directory.glob("*/data/archive"))
+        if (takeover.source_url, takeover.request) != (source_url, repr(request)) or any(
+            request.directory.glob("*/data/archive")
         ):
-            return report
+            return None
+        layout = ClusterLayout(request.directory)
+        name = load_administrator_config(layout.administrator_config_path).replicas[0].name
+        config = load_replica_config(layout.get_replica_config_path(name))
+        log = msgspec.json.decode((config.credentials_path / INITIAL_LOG_FILE).read_bytes(), type=InitialLog)
+        link = log.repository
+        head = open_linked_repository(open_store(link.url), link, load_server_private_key(config)).read_head()
+        if (head.epoch, head.head_hash) == (link.epoch, log.head_hash):
+            return takeover.report
     return None
 
 
 def restore_repository(store: Store, recovery_key: bytes, request: RestoreRequest) -> RestoreReport:
-    """Write a cluster that has every confirmed change. Only a takeover writes to `store`."""
-    if request.kind is RestoreKind.COPY:
-        raise InputError(
-            f"a restore from repository={store.url} needs --take-over, which fences the old cluster, "
-            "or --allow-running-original, which only reads and makes a test cluster"
-        )
+    """Write a cluster that continues the log of `store`, and of the repositories that replaced it."""
     repository = open_repository(store, recovery_key)
-    if report := _find_completed_takeover(repository, request):
+    if report := _find_completed_takeover(store.url, request):
         return report
     with reserve_archive_path(request.directory) as path, contextlib.closing(Archive(path)) as archive:
-        attach_history(archive, repository, repository.read_secrets(recovery_key).server_private_key)
-        head = download_log(repository, archive)
-        if not archive.head_index:
-            raise InputError(f"repository={store.url} has no entries; restore from a backup")
-        repository.check_is_current(archive.state)
         secrets = repository.read_secrets(recovery_key)
         keys = RestoreKeys([secrets.server_private_key], recovery_key)
-        attach_history(archive, repository, *keys.list_keys(archive.state))
-        restore = StagedRestore(request, archive, keys, secrets.earlier_public_keys, read_fork_records(store))
+        source = SourceLog(archive, keys)
+        source.download_entries(request, repository)
+        if not source.omission and repository.read_secrets(recovery_key) != secrets:
+            raise FencedError(f"another restore took over repository={store.url}; repeat the command")
+        if request.kind is RestoreKind.COPY:
+            original = OriginalCluster(None, None, ())
+            if source.deployment:
+                original.add_deployment(source.deployment)
+            original.check_stopped(request.addresses)
+        restore = StagedRestore(request, archive, keys, secrets.earlier_public_keys, source)
+        restore.continue_log()
         extra_files = {}
         if request.kind is RestoreKind.TAKEOVER:
-            restore.take_over(repository, head.deployment)
-            extra_files[_TAKEOVER_FILE] = msgspec.json.encode(
-                _Takeover(repr(request), restore.create_report())
-            )
-        else:
-            restore.start_new_log()
-        url = restore.write_cluster(path, extra_files)
-        return msgspec.structs.replace(restore.create_report(), repository=url)
+            takeover = _Takeover(store.url, repr(request), restore.create_report())
+            extra_files[_TAKEOVER_FILE] = msgspec.json.encode(takeover)
+        return restore.write_cluster(path, extra_files, derive_public_key(secrets.server_private_key))

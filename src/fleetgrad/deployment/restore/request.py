@@ -12,7 +12,7 @@ from fleetgrad.errors import InputError
 class RestoreRequest(msgspec.Struct, frozen=True):
     directory: Path
     """Of the new cluster. It must be absent or empty."""
-    kind: RestoreKind = RestoreKind.COPY
+    kind: RestoreKind
     addresses: tuple[ReplicaEndpoints, ...] = ()
     """By default a takeover keeps the old cluster's, and any other restore takes free loopback ports."""
     replaces_server_key: bool = False
@@ -20,6 +20,8 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     new_repository_url: str | None = None
     min_version: int = 0
     """A version that devices may have seen from a cluster of which the source has no record."""
+    abandons_forks: bool = False
+    """Permits a takeover although a fork of the log has later confirmed changes."""
 
     def __post_init__(self) -> None:
         if self.kind is RestoreKind.TAKEOVER and self.new_repository_url is not None:

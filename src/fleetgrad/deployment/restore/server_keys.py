@@ -58,8 +58,8 @@ class RestoreKeys:
         self._private_keys.append(repository.read_secrets(recovery_key).server_private_key)
         return repository
 
-    def list_keys(self, state: State) -> list[bytes]:
+    def list_keys(self, state: State | None) -> list[bytes]:
         """Return every key that may wrap the data key of one of the log's repositories."""
-        private_key = self.find_current_key(state)
-        earlier_keys = open_secrets(state, private_key).earlier_private_keys if private_key else ()
+        private_key = self.find_current_key(state) if state else None
+        earlier_keys = open_secrets(state, private_key).earlier_private_keys if state and private_key else ()
         return list(dict.fromkeys((*earlier_keys, *self._private_keys)))

@@ -5,7 +5,7 @@ import shutil
 import sqlite3
 import tempfile
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -18,22 +18,38 @@ from fleetgrad.coordinator.restore import create_restore_entries
 from fleetgrad.deployment.addresses import plan_addresses
 from fleetgrad.deployment.backup import ARCHIVE_FILE
 from fleetgrad.deployment.creation import create_cluster, read_repository_url
-from fleetgrad.deployment.restore.history import list_earlier_restores
+from fleetgrad.deployment.restore.history import list_earlier_restores, record_restore
 from fleetgrad.deployment.restore.original_cluster import find_running_replica
 from fleetgrad.deployment.restore.request import RestoreReport, RestoreRequest
 from fleetgrad.deployment.restore.server_keys import RestoreKeys
+from fleetgrad.deployment.restore.source_log import SourceLog
 from fleetgrad.deployment.restore.takeover import fence_repository, start_epoch
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
-from fleetgrad.repository.forks import ForkRecord
-from fleetgrad.repository.log import Repository
+from fleetgrad.repository.errors import RepositoryError
+from fleetgrad.repository.forks import ForkRecord, write_fork_record
+from fleetgrad.repository.keys import unwrap_data_key
 from fleetgrad.repository.objects import Deployment, Secrets
-from fleetgrad.repository.stores import normalize_url
+from fleetgrad.repository.stores import normalize_url, open_store
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.files import create_directory_durably, try_lock_directory
 from fleetgrad.server.repository_setup import get_owner_directory
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.entry_store import GENESIS_INDEX
+from fleetgrad.storage.snapshot_parts import create_uploader
+
+_CLOCK_ORIGIN_UNIX_TIME = 1_735_689_600
+_CLOCK_VERSIONS_PER_SECOND = 1 << 22
+"""Versions stay below 2**53, and so exact in every JSON reader, until the year 2093."""
+
+
+def _estimate_unknown_version() -> int:
+    """Return a version above those of earlier forks of this log that left no record within reach.
+
+    Two machines that restore identical copies without a repository share nothing but the time. This only
+    raises the version, and no other restore uses it.
+    """
+    return int((time.time() - _CLOCK_ORIGIN_UNIX_TIME) * _CLOCK_VERSIONS_PER_SECOND)
 
 
 @contextlib.contextmanager
@@ -79,11 +95,11 @@ def create_replaced_key_error(version: int) -> InputError:
 
 
 class StagedRestore:
-    """Call `take_over` or `start_new_log`, and then `write_cluster`.
+    """Call `continue_log`, and then `write_cluster`.
 
     Args:
         public_keys: The server keys that restores have replaced, and that of the log's first cluster.
-        forks: Those that the log's repository records.
+        source: It has extended `archive`.
     """
 
     def __init__(
@@ -92,11 +108,14 @@ class StagedRestore:
         archive: Archive,
         keys: RestoreKeys,
         public_keys: tuple[bytes, ...],
-        forks: Iterable[ForkRecord],
+        source: SourceLog,
     ) -> None:
+        if request.kind is RestoreKind.COPY:
+            source.check_fork_is_needed()
         self.warnings = ["no device acts on the policy until `fleetgrad rollout set`"]
         self._request = request
         self._archive = archive
+        self._source = source
         self._last_state = archive.state
         self._deployment = Deployment(request.addresses)
         keeps_key = not (request.replaces_server_key or request.kind is RestoreKind.TEST)
@@ -109,6 +128,11 @@ class StagedRestore:
             self._secrets = Secrets(bytes(PrivateKey.generate()), public_keys)
         else:
             private_key = keys.get_current_key(archive.state)
+            if link := archive.state.repository:
+                try:
+                    unwrap_data_key(link.wrapped_data_key, keys.list_keys(archive.state), link.url)
+                except InputError as error:
+                    raise create_replaced_key_error(archive.state.version) from error
             public_key = derive_public_key(private_key)
             self._secrets = Secrets(private_key, tuple(key for key in public_keys if key != public_key))
         if request.replaces_server_key and request.kind is not RestoreKind.TEST and archive.state.keys:
@@ -116,9 +140,15 @@ class StagedRestore:
         self._known_version = request.min_version
         version = archive.state.version
         local_forks = [fork for fork in list_earlier_restores(public_keys) if fork.version > version]
-        for fork in {fork.version: fork for fork in (*local_forks, *forks)}.values():
+        for fork in {fork.version: fork for fork in (*local_forks, *source.forks)}.values():
             if fork.replaces_server_key and keeps_key and fork.version > version:
                 raise create_replaced_key_error(fork.version)
+            if request.kind is RestoreKind.TAKEOVER and fork.version > version and not request.abandons_forks:
+                raise InputError(
+                    f"a fork continues this log from version={fork.version}, and its confirmed changes "
+                    f"are only in repository={fork.repository}; restore from that, or stop the fork and "
+                    "pass --abandon-forks"
+                )
             self._known_version = max(self._known_version, fork.version)
             self.warnings.append(
                 f"the result lacks the changes of the cluster that was restored as version="
@@ -129,14 +159,32 @@ class StagedRestore:
         if self._request.replaces_server_key:
             _check_environment_is_trusted(self._archive, self._request.trusted_environment_name)
 
-    def take_over(self, repository: Repository, old_deployment: Deployment) -> None:
+    def continue_log(self) -> None:
+        """Append the restore's entries. A takeover also fences the repository, and uploads them."""
+        if self._request.kind is RestoreKind.TAKEOVER:
+            self._take_over()
+        else:
+            self._start_new_log()
+        if self._source.omission:
+            self.warnings.append(
+                f"every change after {self.create_report().backup_time} is missing, because "
+                f"{self._source.omission}; repeat later revocations, enrolments, key rotations, quarantines, "
+                "exclusions, rollbacks, pauses, settings, job updates and replacements of the server key"
+            )
+
+    def _take_over(self) -> None:
         """The repository never records substitute ports, which no device knows, for the next takeover."""
+        repository, old_deployment = self._source.repository, self._source.deployment
+        assert old_deployment is not None
         addresses = self._request.addresses or old_deployment.replicas
         recorded_deployment = replace(old_deployment, replicas=addresses)
         if replica := find_running_replica(
             old_deployment.replicas, old_deployment.replica_authority_pem, addresses
         ):
-            self.warnings.append(f"{replica}; stop the old cluster, which is now fenced")
+            self.warnings.append(
+                f"{replica}; stop the old cluster, which is fenced only once it reads "
+                f"repository={repository.url}"
+            )
             if not self._request.addresses and all(is_loopback_host(a.host) for a in addresses):
                 replica_count = 3 if len(addresses) < 5 else 5  # the old cluster may have been growing
                 addresses = tuple(plan_addresses(None, replica_count, None, len(addresses[0].gateway_ports)))
@@ -146,6 +194,10 @@ class StagedRestore:
                 )
         self._deployment = replace(old_deployment, replicas=addresses)
         self._check_environment()
+        if self._source.open_predecessor:
+            previous, closure = self._source.open_predecessor
+            uploader = create_uploader(self._archive, previous, closure.link.epoch, old_deployment)
+            uploader.close_repository(self._archive, closure.change_index)
         fence = fence_repository(repository, self._archive, self._secrets, recorded_deployment)
         self._check_environment()
         self._last_state = self._archive.state
@@ -155,16 +207,17 @@ class StagedRestore:
             )
         private_key = self._secrets.server_private_key
         directory = get_owner_directory(self._request.directory, addresses)
-        start_epoch(repository, self._archive, fence, private_key, self._known_version, directory)
+        start_epoch(repository, self._archive, fence, private_key, self._known_version, directory, addresses)
 
-    def start_new_log(self, known_version: int = 0) -> None:
+    def _start_new_log(self) -> None:
         """Detach the log from its repository, so that the cluster gets a new one."""
         self._check_environment()
         link, url = self._archive.state.repository, self._request.new_repository_url
         if link and url and normalize_url(url).startswith(f"{link.url}/"):
             raise InputError(f"repository={url} is inside the original's repository={link.url}")
         self._deployment = Deployment(self._request.addresses or tuple(plan_addresses()))
-        known_version = max(known_version, self._known_version)
+        is_fork = self._request.kind is RestoreKind.COPY
+        known_version = max(self._known_version, _estimate_unknown_version() if is_fork else 0)
         self._archive.append_entries(
             create_restore_entries(
                 self._archive,
@@ -173,6 +226,7 @@ class StagedRestore:
                 known_version,
                 None,
                 self._request.replaces_server_key,
+                self._deployment.replicas,
             )
         )
         if self._request.kind is RestoreKind.TEST:
@@ -200,8 +254,10 @@ class StagedRestore:
             warning="; ".join(self.warnings),
         )
 
-    def write_cluster(self, archive_path: Path, extra_files: Mapping[str, bytes]) -> str:
-        """Return the URL of the cluster's repository. The directory appears atomically."""
+    def write_cluster(
+        self, archive_path: Path, extra_files: Mapping[str, bytes], public_key: bytes
+    ) -> RestoreReport:
+        """The directory appears atomically. This account records a fork under the old `public_key`."""
         layout = create_cluster(
             self._request.directory,
             archive_path,
@@ -216,4 +272,12 @@ class StagedRestore:
                 "trusts_directory_repository": self._deployment.trusts_directory_repository,
             },
         )
-        return read_repository_url(layout)
+        report = replace(self.create_report(), repository=read_repository_url(layout))
+        for fork in self._archive.state.forks:
+            with contextlib.suppress(RepositoryError):  # the cluster's archivers keep trying
+                write_fork_record(open_store(fork.url), fork, report.repository)
+        if report.kind is RestoreKind.COPY:
+            record_restore(
+                public_key, ForkRecord(report.version, report.repository, self._request.replaces_server_key)
+            )
+        return report

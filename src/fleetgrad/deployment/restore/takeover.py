@@ -6,23 +6,26 @@ takeover that stops at any point leaves a repository from which the next one con
 """
 
 import time
+from collections.abc import Sequence
 
+from fleetgrad.config.replica import ReplicaEndpoints
 from fleetgrad.coordinator.entries import RestoreKind
 from fleetgrad.coordinator.restore import create_restore_entries
+from fleetgrad.errors import InputError
 from fleetgrad.repository.log import Repository
 from fleetgrad.repository.objects import Deployment, LogObject, Secrets
-from fleetgrad.repository.uploader import Uploader
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.repository_download import download_log
+from fleetgrad.storage.snapshot_parts import create_uploader
 
 
 def fence_repository(
     repository: Repository, archive: Archive, secrets: Secrets, deployment: Deployment
 ) -> LogObject:
     """Return the fence, after which `archive` has every entry that the old cluster can have confirmed."""
-    repository.check_is_current(archive.state)
     fence = download_log(repository, archive, repository.create_fence(secrets, deployment))
-    repository.check_is_current(archive.state)
+    if (link := archive.state.repository) and link.repository_id != repository.repository_id:
+        raise InputError(f"the old cluster has just moved to repository={link.url}; repeat the command")
     return fence
 
 
@@ -33,9 +36,12 @@ def start_epoch(
     server_private_key: bytes,
     known_version: int = 0,
     cluster_directory: str = "",
+    addresses: Sequence[ReplicaEndpoints] = (),
 ) -> None:
     """Append the restore's entries to `archive` and to `repository`. Raises `FencedError`."""
     now = time.time()
     link = repository.create_link(fence.epoch, server_private_key, now, cluster_directory)
-    archive.append_entries(create_restore_entries(archive, RestoreKind.TAKEOVER, now, known_version, link))
-    Uploader(repository, fence.epoch, fence.deployment).upload_log(archive)
+    archive.append_entries(
+        create_restore_entries(archive, RestoreKind.TAKEOVER, now, known_version, link, addresses=addresses)
+    )
+    create_uploader(archive, repository, fence.epoch, fence.deployment).upload_log(archive)

@@ -302,7 +302,7 @@ class UpgradeLogFormat(_Request):
     write_id: WriteId
 
 
-class CreateRepository(_Request):
+class CreateRepository(_Request, omit_defaults=True):
     write_id: WriteId
     parent_repository_id: str
     """The write is refused if another repository has replaced this one. Empty if there is none."""
@@ -310,6 +310,8 @@ class CreateRepository(_Request):
     """None for the default directory."""
     recovery_public_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)] | None
     """None keeps the current one."""
+    abandons_current: bool = False
+    """Confirm later changes without closing the current repository. Release 0.8.0 refuses this field."""
 
 
 class ChangeRepository(_Request):

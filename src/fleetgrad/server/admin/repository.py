@@ -44,14 +44,20 @@ class RepositoryMonitor:
     def __init__(
         self, config: ReplicaConfig, session: aiohttp.ClientSession, follower: ArchiveFollower
     ) -> None:
-        local_archiver = ArchiverClient(session, config.format_local_url(config.address.archiver_port))
-        self._archivers = [local_archiver, *create_peer_clients(config, session)]
+        self._config = config
+        self._session = session
         self._follower = follower
         self._contact = RepositoryContact(config.repository_contact_path)
 
+    def _list_archivers(self) -> list[ArchiverClient]:
+        """The local one is first."""
+        config = self._config.apply_membership(self._follower.state.membership)
+        local_archiver = ArchiverClient(self._session, config.format_local_url(config.address.archiver_port))
+        return [local_archiver, *create_peer_clients(config, self._session)]
+
     async def collect_status(self) -> RepositoryStatus:
         state = self._follower.state
-        local_archiver, *peers = self._archivers
+        local_archiver, *peers = self._list_archivers()
         uploads = await asyncio.gather(
             local_archiver.fetch_upload_status(BUSY_PROCESS_TIMEOUT_SECONDS),
             *(peer.fetch_upload_status() for peer in peers),
@@ -78,7 +84,7 @@ class RepositoryMonitor:
         async with asyncio.TaskGroup() as group:
             tasks = [
                 group.create_task(self._wait_for_upload(archiver, state.head_index, change_index))
-                for archiver in self._archivers
+                for archiver in self._list_archivers()
             ]
             done_tasks, _ = await asyncio.wait(
                 tasks, timeout=CONFIRMATION_TIMEOUT_SECONDS, return_when=asyncio.FIRST_COMPLETED

@@ -93,7 +93,7 @@ async def complete_repository(config: ReplicaConfig, archiver: Archiver) -> NoRe
         link = state.repository if state and not state.fence_reason else None
         if link != previous_link:
             previous_link, delay_seconds, due_time, has_warned = link, _POLL_SECONDS, 0.0, False
-        if not link or archiver.status.first_index == 1 or time.monotonic() < due_time:
+        if not link or time.monotonic() < due_time:
             continue
         try:
             if not is_copied_cluster(config, link):

@@ -22,7 +22,6 @@ from fleetgrad.coordinator.entries import (
     MAX_ISOLATION_SECONDS,
     Fenced,
     Fork,
-    RepositoryChange,
     RepositoryLink,
 )
 from fleetgrad.coordinator.state import create_entry
@@ -47,6 +46,7 @@ from fleetgrad.server.server_keys import list_repository_keys
 from fleetgrad.server.timeline import log_phase
 from fleetgrad.storage.archive import Archive, open_replica_archive
 from fleetgrad.storage.commit_log import EtcdError, TrimmedError
+from fleetgrad.storage.repository_move import Closure, list_abandoned_repositories, upload_next_segment
 from fleetgrad.storage.snapshot_parts import create_uploader
 
 Result = TypeVar("Result")
@@ -86,6 +86,9 @@ class _UploadThread:
         return self._archive
 
     def _get_uploader(self, link: RepositoryLink) -> Uploader:
+        """It does not refresh the archive, so that an upload sees one state."""
+        archive = self._archive
+        assert archive is not None
         if link not in self._uploaders:
             config = self._config
             if is_copied_cluster(config, link):
@@ -93,34 +96,30 @@ class _UploadThread:
                     f"repository={link.url} belongs to the cluster in {link.cluster_directory}, of which "
                     "this is a copy; remove that directory, or give this copy its own repository"
                 )
-            private_keys = list_repository_keys(config, self._read_archive().state)
+            private_keys = list_repository_keys(config, archive.state)
             repository = open_linked_repository(open_store(link.url), link, *private_keys)
-            self._uploaders = {
-                link: create_uploader(
-                    self._read_archive(), repository, link.epoch, describe_deployment(config)
-                )
-            }
-        membership = self._read_archive().state.membership
-        if membership:
+            self._uploaders[link] = create_uploader(
+                archive, repository, link.epoch, describe_deployment(config)
+            )
+        if membership := archive.state.membership:
             self._uploaders[link].deployment = describe_deployment(self._config.apply_membership(membership))
         return self._uploaders[link]
 
-    def upload_segment(self, link: RepositoryLink, confirms: bool) -> tuple[int, bool]:
-        """Return the stored index, and whether this archiver wrote the last object."""
-        uploader, archive = self._get_uploader(link), self._read_archive()
-        with log_phase("upload_segment", archive.state.round_index - 1):
-            uploader.upload_segment(archive)
-        return uploader.confirm_upload() if confirms else uploader.stored_index, uploader.is_last_writer
-
-    def close_previous_repository(self, change_index: int) -> None:
-        """With the `RepositoryChange` as its last entry, a restore refuses it and names its successor."""
+    def upload_segment(self, confirms: bool) -> tuple[UploadStatus, bool]:
+        """Also return whether this archiver wrote the last object."""
         archive = self._read_archive()
-        body = archive.entries.read_entry(change_index).body
-        if isinstance(body, RepositoryChange) and body.previous_repository:
-            uploader = self._get_uploader(body.previous_repository)
-            while not uploader.upload_segment(archive, change_index):
-                pass
-            uploader.confirm_upload()
+        with log_phase("upload_segment", archive.state.round_index - 1):
+            uploader = upload_next_segment(archive, self._get_uploader)
+        index, state = uploader.confirm_upload() if confirms else uploader.stored_index, archive.state
+        assert state.repository is not None
+        return UploadStatus(state.repository.repository_id, index), uploader.is_last_writer
+
+    def list_abandoned_repositories(self) -> list[Closure]:
+        return list_abandoned_repositories(self._read_archive())
+
+    def close_repository(self, closure: Closure) -> None:
+        archive = self._read_archive()
+        self._get_uploader(closure.link).close_repository(archive, closure.change_index)
 
     def record_fork(self, fork: Fork, link: RepositoryLink) -> None:
         write_fork_record(open_store(fork.url), fork, link.url)
@@ -177,7 +176,7 @@ class UploadService:
     async def run_uploads(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._upload_until_fenced())
-            tasks.create_task(self._close_previous_repositories())
+            tasks.create_task(self._close_abandoned_repositories())
             tasks.create_task(self._record_forks())
             tasks.create_task(self._save_contacts())
 
@@ -213,7 +212,7 @@ class UploadService:
             self._status = UploadStatus(link.repository_id)
         self._attempt_start_time = start_time = get_boot_time()
         try:
-            stored_index, is_last_writer = await thread.run_method(thread.upload_segment, link, confirms)
+            status, is_last_writer = await thread.run_method(thread.upload_segment, confirms)
         except _UPLOAD_ERRORS as error:
             if not self._status.error:
                 logger.error("cannot upload the log: %s", error)
@@ -224,24 +223,43 @@ class UploadService:
         finally:
             self._attempt_start_time = math.inf
         if self._status.error:
-            logger.info("resumed the upload at index=%d", stored_index)
-        self._status, self._contact_time = UploadStatus(link.repository_id, stored_index), start_time
+            logger.info("resumed the upload at index=%d", status.stored_index)
+        self._status, self._contact_time = status, start_time
         return is_last_writer
 
-    async def _close_previous_repositories(self) -> None:
+    async def _close_repository(self, closure: Closure) -> None:
+        """Each has its own thread, because an abandoned repository may hang, and may never return."""
         thread = _UploadThread(self._config)
         while not self._fence_reason:
-            change_index = self._archiver.state.repository_change_index if self._archiver.state else 0
             try:
-                if change_index != self._closed_change_index:
-                    await thread.run_method(thread.close_previous_repository, change_index)
-                    self._closed_change_index = change_index
+                await thread.run_method(thread.close_repository, closure)
+                return
             except FencedError as error:
+                if closure.is_inherited:
+                    logger.error("another cluster continues an earlier part of this log: %s", error)
+                    return
                 self._fence_reason = str(error)
                 await self._commit_fence()
-            except _UPLOAD_ERRORS:  # an abandoned repository may never return
+            except _UPLOAD_ERRORS:
                 await asyncio.sleep(_HANDOVER_RETRY_SECONDS)
-            await asyncio.sleep(_RETRY_SECONDS)
+
+    async def _close_abandoned_repositories(self) -> NoReturn:
+        thread, change_index = _UploadThread(self._config), -1
+        tasks: dict[int, asyncio.Task[None]] = {}
+        async with asyncio.TaskGroup() as group:
+            while True:
+                if (state := self._archiver.state) and state.repository_change_index != change_index:
+                    with contextlib.suppress(*_UPLOAD_ERRORS):
+                        for closure in await thread.run_method(thread.list_abandoned_repositories):
+                            if closure.change_index not in tasks:
+                                tasks[closure.change_index] = group.create_task(
+                                    self._close_repository(closure)
+                                )
+                        change_index = state.repository_change_index
+                # Any other repository is closed before an upload passes its `RepositoryChange`.
+                if change_index not in tasks or tasks[change_index].done():
+                    self._closed_change_index = max(change_index, 0)
+                await asyncio.sleep(_RETRY_SECONDS)
 
     async def _record_forks(self) -> NoReturn:
         """A repository that a restore could not read may return at any time, or never."""

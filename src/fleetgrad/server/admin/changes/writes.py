@@ -265,7 +265,8 @@ def _create_body(
             return _create_reconfiguration(archive, request.settings)
         case api.ChangeRepository():
             current = archive.state.repository
-            if current and current.repository_id == request.change.repository.repository_id:
+            new_id = request.change.repository.repository_id
+            if current and current.repository_id == new_id != request.parent_repository_id:
                 return None
             if current and current.repository_id != request.parent_repository_id:
                 raise InputError(f"the repository was changed concurrently, to url={current.url}; try again")

@@ -1,0 +1,116 @@
+"""Reading the log that a restore continues, from each repository that it names in turn."""
+
+import contextlib
+import sys
+
+from fleetgrad.coordinator.entries import RestoreKind
+from fleetgrad.deployment.restore.request import RestoreRequest
+from fleetgrad.deployment.restore.server_keys import RestoreKeys
+from fleetgrad.errors import InputError
+from fleetgrad.repository.errors import DamagedRepositoryError, RepositoryError
+from fleetgrad.repository.forks import ForkRecord, read_fork_records
+from fleetgrad.repository.log import Repository, check_repository_id
+from fleetgrad.repository.objects import Deployment, LogObject
+from fleetgrad.repository.stores import open_store
+from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.repository_download import download_log
+from fleetgrad.storage.repository_history import attach_history, list_repository_links
+from fleetgrad.storage.repository_move import Closure, find_required_closure
+
+
+def _download_intact_prefix(repository: Repository, archive: Archive) -> None:
+    """A search for the archive's head may fail at a later object, so read from the start."""
+    head = None
+    with contextlib.suppress(DamagedRepositoryError):
+        for log_object in repository.iterate_objects(last_sequence=sys.maxsize):
+            head = log_object
+    if head:
+        download_log(repository, archive, head)
+
+
+class SourceLog:
+    """Only reads repositories. Without an `omission`, `archive` then has every confirmed change."""
+
+    repository: Repository
+    """The one in which the log ends. It is valid only without an `omission`."""
+
+    def __init__(self, archive: Archive, keys: RestoreKeys) -> None:
+        self._accepts_omission = False
+        self._archive = archive
+        self._keys = keys
+        self._repositories: dict[str, Repository] = {}
+        self.omission = ""
+        """Why later changes could not be read."""
+        self.deployment: Deployment | None = None
+        """That of the last repository that could be read."""
+        self.forks: list[ForkRecord] = []
+        self.open_predecessor: tuple[Repository, Closure] | None = None
+        """The repository that an interrupted move has yet to close."""
+
+    def _download_repository(self, repository: Repository) -> LogObject:
+        archive = self._archive
+        self._repositories[repository.repository_id] = repository
+        attach_history(archive, repository, *self._keys.list_keys(archive.entries.state))
+        try:
+            head = download_log(repository, archive)
+        except DamagedRepositoryError:
+            if self._accepts_omission:
+                _download_intact_prefix(repository, archive)
+            raise
+        if archive.head_index:
+            attach_history(archive, repository, *self._keys.list_keys(archive.state))
+        self.deployment = head.deployment
+        self.forks += read_fork_records(repository.store)
+        return head
+
+    def _follow_links(self, first_repository: Repository | None) -> None:
+        archive, keys = self._archive, self._keys
+        if repository := first_repository:
+            head = self._download_repository(repository)
+            links = list_repository_links(archive) if archive.head_index else []
+            if repository.repository_id not in [link.repository_id for link in links]:
+                raise RepositoryError(
+                    f"repository={repository.url} ends at index={archive.head_index}, because its first "
+                    "upload did not finish; restore from the cluster's previous repository, or from a backup"
+                )
+        if archive.state.repository is None:
+            raise RepositoryError("the backup's cluster had no repository")
+        while (link := archive.state.repository) and not (
+            repository and repository.repository_id == link.repository_id
+        ):
+            head = self._download_repository(repository := keys.open_repository(link, archive.state))
+        assert repository is not None
+        self.repository = repository
+        closure = find_required_closure(archive, head.head_index)
+        if closure and closure.link.repository_id not in self._repositories:
+            previous = keys.open_repository(closure.link, archive.state)
+            download_log(previous, archive)  # it refuses the log of a cluster that a takeover has replaced
+            self.open_predecessor = previous, closure
+
+    def download_entries(self, request: RestoreRequest, first_repository: Repository | None = None) -> None:
+        """Refuse a `request.kind` that does not fit what could be read.
+
+        Args:
+            first_repository: The repository that the operator named. `archive` is then empty.
+        """
+        is_rehearsed_backup = request.kind is RestoreKind.TEST and first_repository is None
+        self._accepts_omission = request.kind is RestoreKind.COPY or is_rehearsed_backup
+        try:
+            self._follow_links(first_repository)
+        except RepositoryError as error:
+            if not self._accepts_omission and self._archive.head_index:
+                error.args = (f"{error}. If that is permanent, --fork continues without the later changes",)
+            if not (self._accepts_omission and self._archive.head_index):
+                raise
+            self.omission = str(error)
+            if link := self._archive.state.repository:
+                with contextlib.suppress(RepositoryError):
+                    check_repository_id(store := open_store(link.url), link.repository_id)
+                    self.forks += read_fork_records(store)
+
+    def check_fork_is_needed(self) -> None:
+        if not self.omission:
+            raise InputError(
+                f"repository={self.repository.url} is readable and has every confirmed change, so a fork "
+                "would only split the history; pass --take-over instead of --fork"
+            )

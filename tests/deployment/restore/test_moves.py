@@ -1,0 +1,179 @@
+"""The histories of `repository init` that release 0.8.0 could not restore, or restored incompletely."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from fleetgrad.errors import InputError, UnconfirmedChangeError
+from fleetgrad.repository.errors import FencedError, RepositoryError
+from fleetgrad.server.admin import api
+from fleetgrad.storage.archive import Archive
+from tests.deployment.restore.harness import read_files
+from tests.deployment.restore.moving_cluster import MovingCluster, hide_directories
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    cluster = MovingCluster(tmp_path, monkeypatch)
+    cluster.enrol_device("a")
+    cluster.commit_rounds()
+    return cluster
+
+
+def commit_move(cluster, name="new", abandons_current=False):
+    """Commit the entry, and upload nothing."""
+    write_id, link = (
+        api.WriteId(name.encode().ljust(16), cluster.archive.head_index),
+        cluster.archive.state.repository,
+    )
+    cluster.answer_request(
+        api.CreateRepository(write_id, link.repository_id, str(cluster.root / name), None, abandons_current)
+    )
+    return cluster.root / name
+
+
+def close_old_repository(cluster, link):
+    cluster.get_uploader(link).close_repository(cluster.archive, cluster.archive.head_index)
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+@pytest.mark.parametrize("source", ["repository", "backup"])
+def test_closed_repository_leads_to_its_empty_successor(cluster, is_pruned, source):
+    """Release 0.8.0 closed the old repository first."""
+    assert not is_pruned or cluster.prune_archive()
+    link, backup_directory = cluster.archive.state.repository, cluster.create_backup()
+    url = commit_move(cluster)
+    close_old_repository(cluster, link)
+    with pytest.raises(RepositoryError, match="restore from the cluster's previous repository"):
+        cluster.restore_source(url, "--take-over")
+    report = cluster.restore_source(link.url if source == "repository" else backup_directory, "--take-over")
+    assert report["repository"] == cluster.verify_repository(link.url)["replaced_by"] == str(url)
+    cluster.restore_source(url, "--take-over")
+    assert list(cluster.read_state()[0]) == ["a"]
+
+
+def test_closed_repository_is_forked_if_its_successor_is_lost(cluster):
+    cluster.move_repository("new")
+    shutil.rmtree(cluster.root / "new")
+    with pytest.raises(RepositoryError, match=r"new is unreachable.*--fork"):
+        cluster.take_over()
+    assert "is missing" in cluster.restore_repository("--fork")["warning"]
+    assert list(cluster.read_state()[0]) == ["a"]
+
+
+def test_nothing_is_confirmed_until_the_old_repository_is_closed_or_abandoned(cluster):
+    url = commit_move(cluster)
+    with hide_directories(cluster.repository_url):
+        with pytest.raises(InputError, match="waits for the previous repository"):
+            cluster.move_repository("new")
+        with pytest.raises(UnconfirmedChangeError, match="waits for the previous repository"):
+            cluster.enrol_device("b")
+        assert not cluster.verify_repository(url)["has_whole_history"]
+        cluster.move_repository("new", "--abandon-current")
+        cluster.enrol_device("c")
+    cluster.close_abandoned_repositories()
+    cluster.take_over()
+    assert sorted(cluster.read_state()[0]) == ["a", "b", "c"]
+
+
+def test_takeover_of_the_old_repository_fences_a_moving_cluster(cluster):
+    original_directory = cluster.directory
+    commit_move(cluster)
+    backup_directory = cluster.create_backup()
+    cluster.take_over()
+    with pytest.raises(InputError, match="restore from that repository"):
+        cluster.restore_backup(backup_directory, "--take-over")
+    cluster.open_cluster(original_directory)
+    with pytest.raises(FencedError):
+        cluster.upload_log()
+
+
+def test_takeover_from_a_backup_of_an_unfinished_move_closes_the_old_repository(cluster):
+    commit_move(cluster)
+    cluster.restore_backup(cluster.create_backup(), "--take-over")
+    cluster.enrol_device("b")
+    cluster.take_over()
+    assert sorted(cluster.read_state()[0]) == ["a", "b"]
+
+
+@pytest.mark.parametrize("later_step", ["move", "takeover", "rehearsal"])
+def test_abandoned_repository_is_closed_whenever_it_returns(cluster, later_step):
+    with hide_directories(cluster.repository_url):
+        cluster.move_repository("second", "--abandon-current")
+        if later_step == "move":
+            cluster.move_repository("third")
+        else:
+            option = "--take-over" if later_step == "takeover" else "--allow-running-original"
+            cluster.restore_source(cluster.root / "second", option)
+        cluster.enrol_device("b")
+    files = read_files(cluster.repository_url)
+    cluster.close_abandoned_repositories()
+    if later_step == "rehearsal":
+        assert read_files(cluster.repository_url) == files
+    else:
+        cluster.take_over()
+        assert sorted(cluster.read_state()[0]) == ["a", "b"]
+
+
+def test_empty_repository_has_no_whole_history(cluster):
+    assert cluster.prune_archive()
+    url, names = commit_move(cluster), ("is_restorable", "has_whole_history")
+    assert [cluster.verify_repository(url)[name] for name in names] == [False, False]
+    cluster.upload_log()
+    assert [cluster.verify_repository(url)[name] for name in names] == [True, False]
+    cluster.copy_history()
+    assert [cluster.verify_repository(url)[name] for name in names] == [True, True]
+
+
+def copy_archive(cluster):
+    return Archive(cluster.create_backup("other-replica") / "archive.sqlite")
+
+
+def copy_new_entries(source, target):
+    target.append_entries(source.read_entries(target.head_index + 1, source.head_index))
+
+
+def test_pruned_replica_reads_every_version_from_a_repository_that_an_unpruned_one_filled(cluster):
+    cluster.commit_rounds()
+    unpruned_archive = copy_archive(cluster)
+    assert cluster.prune_archive()
+    url = commit_move(cluster)
+    copy_new_entries(cluster.archive, unpruned_archive)
+    cluster.upload_log(unpruned_archive)
+    assert cluster.verify_repository(url)["has_whole_history"]
+    shutil.rmtree(cluster.repository_url)
+    cluster.open_cluster(cluster.directory)  # empties the caches
+    cluster.copy_history()
+    for version in range(60):
+        assert cluster.archive.get_coefficients(version).digest == cluster.archive.state.policy_digest
+
+
+def test_replica_with_the_only_copy_of_old_rounds_uploads_them_and_prunes_again(cluster):
+    unpruned_archive = copy_archive(cluster)
+    assert cluster.prune_archive()
+    shutil.rmtree(cluster.repository_url)
+    cluster.move_repository("new", "--abandon-current")
+    copy_new_entries(cluster.archive, unpruned_archive)
+    cluster.copy_history(unpruned_archive)
+    assert cluster.verify_repository(cluster.root / "new")["has_whole_history"]
+    assert cluster.prune_archive(unpruned_archive)
+
+
+@pytest.mark.parametrize("options", [[], ["--replace-server-key"]])
+def test_repeated_takeover_returns_its_report_only_while_the_cluster_has_confirmed_nothing(cluster, options):
+    directory = cluster.root / "restored"
+    report = cluster.take_over(*options, directory=directory)
+    assert cluster.take_over(*options, directory=directory) == report
+    cluster.open_cluster(Path(shutil.copytree(directory, cluster.root / "hosts")))
+    cluster.enrol_device("b")
+    with pytest.raises(InputError, match="is not empty"):
+        cluster.take_over(*options, directory=directory)
+
+
+@pytest.mark.parametrize("option", ["--take-over", "--fork", "--allow-running-original"])
+def test_every_restore_publishes_its_addresses(cluster, option):
+    backup_directory = cluster.create_backup()
+    with hide_directories(*[cluster.repository_url] * (option == "--fork")):
+        cluster.restore_backup(backup_directory, option, "--hosts", "127.0.0.2,127.0.0.3,127.0.0.4")
+    assert cluster.archive.state.membership.list_addresses() == list(cluster.config.replicas)
