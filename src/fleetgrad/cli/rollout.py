@@ -92,7 +92,8 @@ def set_rollout(
         )
         document: dict[str, Any] = {"entry_index": result.head_index}
         if wait_share is not None:
-            document |= _describe_rollout(wait_for_stop(client, wait_share, timeout_seconds), as_json)
+            summary = wait_for_stop(client, wait_share, timeout_seconds, result.head_index, labels)
+            document |= _describe_rollout(summary, as_json)
         else:
             try:
                 document |= _describe_rollout(client.summarize_rollout(0, _MAX_COUNTED_DEVICE_COUNT), as_json)

@@ -1,13 +1,18 @@
-"""`--wait`: showing a stop's acknowledgements until a share of the online devices has stopped."""
+"""`--wait`: showing a stop's acknowledgements until a share of the online devices has stopped.
+
+Invariant: success rests only on acknowledgements of the command's own devices, never on their silence.
+"""
 
 import math
 import time
 from typing import Annotated, Any
 
 import typer
+from msgspec.structs import replace
 from typer.core import TyperCommand
 
 from fleetgrad.errors import FleetgradError, InputError
+from fleetgrad.server.admin.api import SummarizeRollout
 from fleetgrad.server.admin.documents import RolloutSummary, StopProgress
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
 
@@ -48,43 +53,75 @@ class WaitingCommand(TyperCommand):
 
 
 def _format_progress(stop: StopProgress, summary: RolloutSummary) -> str:
-    share = stop.stopped_count / stop.expected_count if stop.expected_count else 1.0
-    texts = [f"{stop.stopped_count:,} of {stop.expected_count:,} online devices have stopped ({share:.1%})"]
+    texts = [f"{stop.stopped_count:,} of {stop.expected_count:,} online devices have stopped"]
+    if stop.expected_count:
+        texts[0] += f" ({stop.stopped_count / stop.expected_count:.1%})"
     if stop.scheduled_count:
         texts.append(f"the ramp has yet to reach {stop.scheduled_count:,}")
     if stop.offline_unstopped_count:
         texts.append(f"{stop.offline_unstopped_count:,} offline devices may still act")
+    if stop.silent_count:
+        texts.append(f"{stop.silent_count:,} devices went offline without an acknowledgement")
+    if stop.resumed_count:
+        texts.append(f"a later command lets {stop.resumed_count:,} act")
     if summary.incomplete_replicas:
         texts.append(f"records of {', '.join(summary.incomplete_replicas)} are missing")
     return "; ".join(texts)
 
 
-def _read_progress(client: AdminClient, share: float) -> tuple[str, RolloutSummary | None]:
-    """Return a description, and the summary if `share` has stopped."""
+def is_share_stopped(stop: StopProgress, share: float) -> bool:
+    """It must hold for the devices that are online, and for all that have been since the command."""
+    stopped_count = stop.stopped_count + stop.offline_stopped_count
+    total_count = stop.expected_count + stop.offline_stopped_count + stop.silent_count + stop.resumed_count
+    return stop.stopped_count >= round(share * stop.expected_count, 6) and stopped_count >= round(
+        share * (total_count or stop.offline_unstopped_count), 6
+    )
+
+
+def _read_summary(client: AdminClient, request: SummarizeRollout) -> RolloutSummary:
     try:
+        return client.send_request(request, RolloutSummary, timeout_seconds=0)
+    except InputError:  # a replica of release 0.8.0 counts only the last stop
         summary = client.summarize_rollout(timeout_seconds=0)
-    except UnavailableError as error:
-        return f"the counts are unavailable: {error}", None
-    stop = summary.stop or StopProgress(0, 0.0)
-    is_reached = stop.stopped_count >= round(share * stop.expected_count, 6)
-    return _format_progress(stop, summary), summary if is_reached else None
+        if summary.stop and summary.stop.entry_index != request.stop_index:
+            summary.stop = replace(summary.stop, stopped_count=0)
+        return summary
 
 
-def wait_for_stop(client: AdminClient, share: float, timeout_seconds: float | None) -> RolloutSummary:
-    """Print each change of the progress on standard error."""
+def wait_for_stop(
+    client: AdminClient,
+    share: float,
+    timeout_seconds: float | None,
+    entry_index: int = 0,
+    labels: dict[str, str] | None = None,
+) -> RolloutSummary:
+    """Wait for the command at `entry_index`, by default the last stop. Print the progress on standard error.
+
+    Without `timeout_seconds`, it fails once no online device is left that could reach `share`.
+    """
     start_time, print_time, printed_text = time.monotonic(), -math.inf, ""
     deadline = math.inf if timeout_seconds is None else start_time + timeout_seconds
+    request = SummarizeRollout(stop_index=entry_index, stop_labels=labels)
     while True:
-        request_time = time.monotonic()
-        text, summary = _read_progress(client, share)
+        request_time, stop = time.monotonic(), None
+        try:
+            summary = _read_summary(client, request)
+            stop = summary.stop or StopProgress(0, 0.0)
+            request.stop_index, text = request.stop_index or stop.entry_index, _format_progress(stop, summary)
+        except UnavailableError as error:
+            text = f"the counts are unavailable: {error}"
         now = time.monotonic()
         if text != printed_text or now >= print_time + _MAX_SILENCE_SECONDS:
             typer.echo(f"{now - start_time:4.0f} s  {text}", err=True)
             print_time, printed_text = now, text
-        if summary is not None:
+        if stop and is_share_stopped(stop, share):
             return summary
         if now >= deadline:
             raise FleetgradError(
                 f"the stop stays committed, but after timeout_seconds={timeout_seconds:g}, {text}"
+            )
+        if stop and timeout_seconds is None and stop.stopped_count == stop.expected_count:
+            raise FleetgradError(
+                f"the stop stays committed, but no online device is left to wait for: {text}"
             )
         time.sleep(min(max(_INTERVAL_SECONDS, now - request_time), deadline - now))

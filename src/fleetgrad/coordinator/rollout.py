@@ -206,6 +206,18 @@ def raises_share(
     )
 
 
+def list_label_conditions(rollout: Rollout | None) -> tuple[list[dict[str, str]], list[list[dict[str, str]]]]:
+    """Return the labels of the ramps' commands, and those of each list of shares, the current list first.
+
+    Two devices have the same share if they match the same commands, and the same first share of each list.
+    """
+    ramps = rollout.ramps if rollout else ()
+    rollouts = (rollout, *(ramp.origin for ramp in ramps if ramp.origin))
+    return [ramp.labels for ramp in ramps], [
+        [s.labels for s in r.label_shares] if r else [] for r in rollouts
+    ]
+
+
 def compute_threshold(key: bytes, agent_id: int) -> int:
     """Return a uniform 64-bit number. The device acts if that is below `compute_threshold_limit`."""
     digest = hashlib.blake2b(agent_id.to_bytes(8, "little"), key=key, digest_size=8).digest()

@@ -228,7 +228,7 @@ def test_unreachable_replica_makes_an_explained_upper_bound_without_the_control_
         ) == expected
 
 
-@pytest.mark.parametrize("lost_name", ["", "checkpoint", "grant_index", "stop_index"])
+@pytest.mark.parametrize("lost_name", ["", "manifest", "grant_index", "stop_index"])
 def test_lost_table_is_rebuilt_from_the_log_and_a_peer(cluster, monkeypatch, lost_name):
     monkeypatch.setattr(permissions, "_MAX_REPLAYED_ENTRY_COUNT", 1)
     cluster.set_rollout(1.0)
@@ -240,7 +240,9 @@ def test_lost_table_is_rebuilt_from_the_log_and_a_peer(cluster, monkeypatch, los
     cluster.serving.synchronize_table([cluster.counting])
     cluster.counting.shut_down()
     files = cluster.counting.copy_disk()
-    cluster.counting.replace_disk({path: files[path] for path in files if lost_name not in ("", path.name)})
+    kept_files = {path: files[path] for path in files if not path.name.startswith(lost_name)}
+    assert len(kept_files) < len(files)
+    cluster.counting.replace_disk(kept_files)
     assert (cluster.summarize_rollout(), expected.unstopped_count) == (expected, 1)
 
 

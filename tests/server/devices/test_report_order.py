@@ -69,7 +69,7 @@ def test_delayed_fetches_at_a_restarted_worker_hide_no_device(cluster, command):
 
 
 @pytest.mark.parametrize("size", [0, 5])
-@pytest.mark.parametrize("name", ["checkpoint", "grant_index", "stop_index", "report_index"])
+@pytest.mark.parametrize("name", ["manifest", "grant_index", "stop_index", "report_index"])
 def test_truncated_file_of_the_table_hides_no_device(cluster, name, size):
     cluster.set_rollout(1.0)
     cluster.fetch_policy(2)
@@ -77,6 +77,6 @@ def test_truncated_file_of_the_table_hides_no_device(cluster, name, size):
     cluster.count_devices()
     cluster.counting.shut_down()
     files = cluster.counting.copy_disk()
-    [path] = [path for path in files if path.name == name]
+    [path] = [path for path in files if path.name.startswith(name)]
     cluster.counting.replace_disk(files | {path: files[path][:size]})
     assert cluster.count_devices() == (1, 0)

@@ -24,7 +24,7 @@ def create_acting_cluster(directory, device_count=3):
 
 def count_progress(cluster):
     """Return the stopped, online, offline and scheduled devices."""
-    return astuple(cluster.summarize_rollout().stop)[2:]
+    return astuple(cluster.summarize_rollout().stop)[2:6]
 
 
 def set_lease(cluster, hours):

@@ -137,9 +137,13 @@ class GetRollout(_Request):
     pass
 
 
-class SummarizeRollout(_Request):
+class SummarizeRollout(_Request, omit_defaults=True):
     max_device_count: int | None = None
     """The request is refused for a larger fleet."""
+    stop_index: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """The command whose progress is counted, or 0 for the last stop."""
+    stop_labels: Annotated[dict[str, str], msgspec.Meta(max_length=MAX_LABEL_COUNT)] | None = None
+    """Those of that command, if it is a `rollout set`."""
 
 
 class HasLabelledDevice(_Request):

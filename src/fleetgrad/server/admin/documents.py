@@ -185,17 +185,22 @@ class LabelCounts(DeviceCounts):
 
 
 class StopProgress(msgspec.Struct):
-    """Of the last revocation, rollback or lower share."""
+    """Of one revocation, rollback or lower share."""
 
     entry_index: int
     unix_time: float
     stopped_count: int = 0
-    """The devices that had a lease, and have acknowledged it."""
+    """The online devices whose lease this command ended, and that have acknowledged it."""
     online_unstopped_count: int = 0
     offline_unstopped_count: int = 0
-    """Together, the devices in `unstopped_count` or `rolled_back_count`, also from earlier stops."""
+    """Together, its selected devices in `unstopped_count` or `rolled_back_count`, whatever stopped them."""
     scheduled_count: int = 0
-    """The online devices with a lease that a ramp has yet to stop."""
+    """The online devices with a lease that its ramp has yet to stop."""
+    offline_stopped_count: int = 0
+    silent_count: int = 0
+    """The offline devices that may still act, and were online at the command or later."""
+    resumed_count: int = 0
+    """Its devices that a later command has put back into the rollout, or kept there."""
 
     @property
     def expected_count(self) -> int:

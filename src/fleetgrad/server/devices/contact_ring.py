@@ -6,11 +6,11 @@ contacts. A checksum over the record and its position reveals one that was overw
 
 import os
 from pathlib import Path
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
-from fleetgrad.server.devices.columns import Column, map_file
+from fleetgrad.server.devices.columns import Column
 from fleetgrad.server.devices.coverage import Span
 
 RECORD_COUNT = 1 << 18
@@ -62,10 +62,18 @@ def _compute_checksums(records: Column, run_id: int, positions: Column) -> Colum
     return np.asarray(totals % _CHECKSUM_MODULUS + 1)
 
 
+def _map_file(path: Path, min_size: int) -> "np.memmap[Any, Any]":
+    """Map `path`, extended with zeros. Blocks are allocated, so a full disk raises OSError, not SIGBUS."""
+    with open(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b") as file:
+        size = max(min_size, os.fstat(file.fileno()).st_size)
+        os.posix_fallocate(file.fileno(), 0, size)
+        return np.memmap(file, np.uint8, "r+", shape=size)
+
+
 class ContactRing:
     def __init__(self, path: Path) -> None:
         path.parent.mkdir(0o700, parents=True, exist_ok=True)
-        self._map = map_file(path, np.uint8, _HEADER_SIZE + RECORD_COUNT * _RECORD.itemsize)
+        self._map = _map_file(path, _HEADER_SIZE + RECORD_COUNT * _RECORD.itemsize)
         self._runs: Column = np.asarray(self._map[:_HEADER_SIZE]).view(_RUN)
         self._records: Column = np.asarray(self._map[_HEADER_SIZE:]).view(_RECORD)
 

@@ -6,7 +6,7 @@ from functools import lru_cache
 
 import numpy as np
 
-from fleetgrad.arrays import IntArray
+from fleetgrad.arrays import BoolArray, IntArray
 from fleetgrad.server.devices.columns import Column
 
 Label = tuple[str, str]
@@ -18,6 +18,14 @@ def hash_label(label: Label) -> int:
     """Return an odd number, since 0 marks an unused label column."""
     key, value = label
     return int.from_bytes(hashlib.blake2b(f"{len(key)} {key}{value}".encode(), digest_size=8).digest()) | 1
+
+
+def match_labels(label_hashes: list[Column], row_count: int, labels: dict[str, str]) -> BoolArray:
+    """Return which rows have all of `labels`."""
+    has_labels = np.ones(row_count, bool)
+    for label_hash in map(hash_label, labels.items()):
+        has_labels &= np.any([hashes == label_hash for hashes in label_hashes], axis=0)
+    return has_labels
 
 
 class HashIndex:

@@ -34,6 +34,7 @@ class TableView(NamedTuple):
     creation_time: float
     min_polling_time: float = 0.0
     """Replaces `min_online_time` in a stop's progress, for firmware that polls."""
+    unix_time: float = 0.0
 
 
 class DeviceStates(NamedTuple):
@@ -69,6 +70,15 @@ def _find_last_gap_indexes(gaps: list[Gap], first_indexes: Column, end_indexes: 
     return np.asarray(last_indexes * (first_indexes > 0))
 
 
+def find_released_indexes(permissions: Permissions, records: Columns, rows: Rows) -> Column:
+    """Return the last stop that each device has acknowledged, or 0."""
+    indexes, acknowledged_indexes = records["released_index"][rows], records["acknowledged_index"][rows]
+    for name in ("previous_stop_index", "stop_index"):
+        stop_indexes = permissions.columns[name][rows]
+        indexes = np.maximum(indexes, stop_indexes * (acknowledged_indexes >= stop_indexes))
+    return indexes
+
+
 def classify_devices(view: TableView, rows: Rows) -> DeviceStates:
     log, columns, records = view.permissions.log, view.permissions.columns, view.records
     start_indexes, stop_indexes = columns["start_index"][rows], columns["stop_index"][rows]
@@ -84,9 +94,7 @@ def classify_devices(view: TableView, rows: Rows) -> DeviceStates:
 
     # A lease from a head below `min_indexes` has been given up, or has expired.
     acknowledged_indexes = records["acknowledged_index"][rows]
-    min_indexes = np.maximum(
-        records["released_index"][rows], stop_indexes * (acknowledged_indexes >= stop_indexes)
-    )
+    min_indexes = find_released_indexes(view.permissions, records, rows)
     min_indexes, min_default_indexes = (
         np.maximum(np.maximum(min_indexes, 1), np.uint32(expiry.expired_index) * ~never_expires)
         for expiry in (log.expiry, log.default_expiry)

@@ -2,15 +2,13 @@
 
 import bisect
 import math
-from collections.abc import Iterable, Iterator
-from functools import cache
+from collections.abc import Iterator
 from itertools import chain
-from pathlib import Path
 
 import msgspec
 import numpy as np
 
-from fleetgrad.arrays import BoolArray, IntArray
+from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.entries import (
     MAX_ISOLATION_SECONDS,
     Enrolment,
@@ -19,7 +17,6 @@ from fleetgrad.coordinator.entries import (
     Genesis,
     KeyAction,
     KeyChange,
-    LabelShare,
     Promotion,
     Reconfiguration,
     Restore,
@@ -32,17 +29,13 @@ from fleetgrad.coordinator.entries import (
     decode_entry,
 )
 from fleetgrad.coordinator.ramps import apply_rollout_entry
-from fleetgrad.coordinator.rollout import (
-    compute_threshold,
-    compute_threshold_limit,
-    find_current_share,
-    find_share,
-)
+from fleetgrad.coordinator.rollout import compute_threshold
 from fleetgrad.coordinator.stops import PermissionChange
 from fleetgrad.protocol.messages import LEASE_SECONDS
 from fleetgrad.server.admin.changes.devices import compute_agent_ids
-from fleetgrad.server.devices.columns import Column, Columns, Rows, map_chunks
-from fleetgrad.server.devices.labels import HashIndex, hash_label
+from fleetgrad.server.devices.columns import Column, Columns, Rows, iterate_chunks, map_chunks
+from fleetgrad.server.devices.labels import hash_label
+from fleetgrad.server.devices.shares import STEP_BITS, ShareMatcher
 from fleetgrad.storage.archive import Archive
 
 EXPIRY_SECONDS = LEASE_SECONDS * 1.001
@@ -51,17 +44,23 @@ _SAMPLE_SECONDS = 60.0
 _MAX_CHANGE_COUNT = 4096
 _MAX_REPLAYED_ENTRY_COUNT = 20_000
 """More than the rounds of 30 s in the longest expiry. Of earlier entries, a new table skips the rounds."""
+_MIN_BATCH_DEVICE_COUNT, _MAX_BATCH_INTERVAL_SECONDS = 1000, 30.0
+"""A revocation or an enrolment continues the stop of a previous one that is this large and this recent."""
 _DTYPES = {
     "agent_id": "<u8",
     "threshold": "<u8",
     "share_index": "<u4",
     "logged_release": "<u4",  # the highest of any `FirmwareRecord`, or 0
+    "step_key": "<u2",  # of the ramp's step at which the device enters or leaves the rollout, or 0
     # The others are log indexes, or 0. A period is an interval in which the device was in the rollout.
     "revocation_index": "<u4",
     "start_index": "<u4",  # of its last period
     "stop_index": "<u4",  # of the last period that has ended
     "first_start_index": "<u4",
     "previous_stop_index": "<u4",  # of the period before `start_index`
+    # The command that ended its last period or scheduled the end, and the last one that changed the schedule.
+    "first_command_index": "<u4",
+    "last_command_index": "<u4",
 }
 
 
@@ -77,7 +76,26 @@ class Expiry(msgspec.Struct):
 
     def expire_leases(self, elapsed_seconds: float) -> None:
         while self.samples and self.samples[0][0] <= elapsed_seconds:
-            self.expired_index = self.samples.pop(0)[1]
+            self.expired_index = max(self.expired_index, self.samples.pop(0)[1])
+
+
+class ExpiredLeases(msgspec.Struct, frozen=True):
+    """What follows from the elapsed time of rounds. A table that has skipped rounds gets it from a peer."""
+
+    expired_index: int = 0
+    default_expired_index: int = 0
+    restore_index: int = 0
+    """Of the last restore whose lost leases have expired."""
+    restored_count: int = 0
+
+    def merge_with(self, other: "ExpiredLeases") -> "ExpiredLeases":
+        latest = max(self, other, key=lambda leases: (leases.restore_index, -leases.restored_count))
+        return ExpiredLeases(
+            max(self.expired_index, other.expired_index),
+            max(self.default_expired_index, other.default_expired_index),
+            latest.restore_index,
+            latest.restored_count,
+        )
 
 
 class LogSummary(msgspec.Struct):
@@ -111,16 +129,27 @@ class LogSummary(msgspec.Struct):
     """The longest earlier setting since the last sample."""
     max_lease_seconds: int = LEASE_SECONDS
     stop_index: int = 0
-    """Of the last entry that stopped a device. The commands during a ramp belong to its stop."""
+    """Of the last command that stopped a device, or scheduled that. A ramp's step is no command."""
     stop_unix_time: float = 0.0
-    ramp_index: int = 0
-    """Of the entry since which a ramp has been running, if one is."""
+    batch_unix_time: float = -math.inf
+    """Of the last entry of that command, if it may have a further one."""
+    ramp_indexes: dict[bytes, int] = {}
+    """By ID, in the order of the slots: the entry that began each ramp that ran at the last command."""
     changes: list[tuple[int, int]] = []
     """(version, index): a device that has seen the version has been answered from at least the index."""
 
-    def list_shares(self) -> list[LabelShare]:
-        """Return the shares by `share_index`."""
-        return [find_share(self.rollout, {}), *(self.rollout.label_shares if self.rollout else ())]
+    def get_expired_leases(self) -> ExpiredLeases:
+        has_expired = self.elapsed_seconds >= self.restore_expiry_seconds
+        restore = (self.restore_index, self.restored_count) if has_expired else (0, 0)
+        return ExpiredLeases(self.expiry.expired_index, self.default_expiry.expired_index, *restore)
+
+    def apply_expired_leases(self, leases: ExpiredLeases) -> None:
+        leases = leases.merge_with(self.get_expired_leases())
+        self.expiry.expired_index = leases.expired_index
+        self.default_expiry.expired_index = leases.default_expired_index
+        if 0 < leases.restore_index == self.restore_index:
+            self.restored_count = leases.restored_count
+            self.restore_expiry_seconds = min(self.restore_expiry_seconds, self.elapsed_seconds)
 
     def find_acknowledged_indexes(self, versions: Column) -> IntArray:
         change_versions, indexes = np.array([(0, 0), *self.changes], np.uint64).T
@@ -153,76 +182,17 @@ class LogSummary(msgspec.Struct):
         self.lease_seconds, self.max_lease_seconds = lease_seconds, max(self.max_lease_seconds, lease_seconds)
 
 
-class _Limits:
-    """Compares thresholds with `compute_threshold_limit` of some fractions, which can exceed 64 bits."""
-
-    def __init__(self, fractions: Iterable[float]) -> None:
-        limits = list(map(compute_threshold_limit, fractions))
-        self._is_positive = np.array([limit > 0 for limit in limits])
-        self._max_thresholds = np.array([max(limit - 1, 0) for limit in limits], np.uint64)
-
-    def is_below_limit(self, indexes: Column, thresholds: Column) -> BoolArray:
-        return np.asarray(
-            self._is_positive.take(indexes) & (thresholds <= self._max_thresholds.take(indexes))
-        )
-
-
-class _ShareMatcher:
-    """Calls `find_share` once for each combination of the labels that the shares and ramps name."""
-
-    def __init__(self, log: LogSummary) -> None:
-        shares, rollout = log.list_shares(), log.rollout
-        share_indexes = {frozenset(s.labels.items()): i for i, s in reversed(list(enumerate(shares)))}
-        ramp_labels = [
-            labels.items()
-            for ramp in (rollout.ramps if rollout else ())
-            for labels in (
-                ramp.labels,
-                *(s.labels for s in (ramp.origin.label_shares if ramp.origin else ())),
-            )
-        ]
-        labels = list(frozenset[tuple[str, str]]().union(*share_indexes, *ramp_labels))
-        self._labels = HashIndex(list(map(hash_label, labels))) if labels else None
-        self._radix = len(labels) + 1
-        self.is_in_share = _Limits(share.fraction for share in shares).is_below_limit
-
-        @cache
-        def match_labels(*numbers: int) -> tuple[int, float]:
-            device_labels = dict(labels[number - 1] for number in numbers if number)
-            share_index = share_indexes[frozenset(find_share(rollout, device_labels).labels.items())]
-            return share_index, find_current_share(rollout, device_labels).fraction
-
-        self._match_labels = match_labels
-
-    def match_devices(self, label_hashes: list[Column], thresholds: Column) -> tuple[IntArray, BoolArray]:
-        """Return each device's `share_index`, and whether it is in the rollout."""
-        groups: IntArray = np.zeros(1, np.intp)
-        group_count, numbers = 1, []
-        for hashes in label_hashes if self._labels else ():
-            assert self._labels is not None
-            if (label_numbers := self._labels.find_numbers(hashes)).any():
-                numbers.append(label_numbers)
-                groups, group_count = groups * self._radix + label_numbers, group_count * self._radix
-                if group_count > len(groups):
-                    distinct_groups, groups = np.unique(groups, return_inverse=True)
-                    group_count = len(distinct_groups)
-        group_rows = np.full(group_count, -1)
-        group_rows[groups] = np.arange(len(groups))
-        rows = group_rows[is_used := group_rows >= 0]
-        group_labels = np.array([column[rows] for column in numbers]).reshape(-1, len(rows)).T.tolist()
-        share_indexes, fractions = zip(*(self._match_labels(*row) for row in group_labels), strict=True)
-        groups = (is_used.cumsum() - 1).take(groups)
-        return np.array(share_indexes).take(groups), _Limits(fractions).is_below_limit(groups, thresholds)
+def _get_running_steps(rollout: Rollout | None) -> dict[bytes, int]:
+    """Return the step index of each running ramp, by its ID."""
+    return {r.ramp_id: r.step_index for r in (rollout.ramps if rollout else ()) if r.progress < 1}
 
 
 class Permissions:
-    def __init__(self, directory: Path, log: LogSummary) -> None:
-        """`directory` must have the columns as of `log`."""
+    def __init__(self, log: LogSummary) -> None:
+        """The caller fills `columns` as of `log`."""
         self.log = log
-        self.columns = Columns(
-            directory, _DTYPES | {f"label_{i}": "<u8" for i in range(log.label_column_count)}
-        )
-        self._matcher = _ShareMatcher(log)
+        self.columns = Columns(_DTYPES | {f"label_{i}": "<u8" for i in range(log.label_column_count)})
+        self._matcher = ShareMatcher(log.rollout, list(log.ramp_indexes))
 
     def list_label_hashes(self, rows: Rows) -> list[Column]:
         return [self.columns[f"label_{index}"][rows] for index in range(self.log.label_column_count)]
@@ -240,8 +210,11 @@ class Permissions:
 
     def apply_entry(self, archive: Archive, entry: Entry) -> None:
         log, body = self.log, entry.body
-        is_ramping = bool(log.rollout and log.rollout.ramps)
-        is_stop = isinstance(body, Revocation | Rollback)
+        is_stop, command_index, batch_size = isinstance(body, Revocation | Rollback), entry.index, 0
+        if isinstance(body, Enrolment | Revocation):
+            batch_size = len(body.devices if isinstance(body, Enrolment) else body.agent_indexes)
+            if 0 <= entry.unix_time - log.batch_unix_time < _MAX_BATCH_INTERVAL_SECONDS:
+                command_index = log.stop_index
         if isinstance(body, Genesis | Reconfiguration):
             log.set_lease(body.config.lease_seconds)
         match body:
@@ -249,15 +222,17 @@ class Permissions:
                 log.record_round(entry.index, body.elapsed_seconds)
             case Genesis():
                 is_stop = self._set_rollout(body.rollout, entry.index)
+            case _ if isinstance(body, RolloutEntry) and body.is_ramp_step:
+                self._apply_step(apply_rollout_entry(log.rollout, body), entry.index)
             case _ if isinstance(body, RolloutEntry):
                 is_stop = self._set_rollout(apply_rollout_entry(log.rollout, body), entry.index)
             case Enrolment():
-                is_stop = self._enrol_devices(archive, body, entry.index)
+                is_stop = self._enrol_devices(archive, body, entry.index, command_index)
             case Revocation():
                 rows = np.array([i for i in body.agent_indexes if 0 < i <= log.device_count], np.intp)
                 rows = rows[self.columns["revocation_index"][rows] == 0]
                 self.columns["revocation_index"][rows] = entry.index
-                self._update_periods(rows, entry.index)
+                self._update_periods(rows, entry.index, command_index)
             case FirmwareRecord():
                 releases = np.array(body.releases, np.uint32)
                 np.maximum.at(self.columns["logged_release"], body.agent_indexes, releases)
@@ -269,10 +244,10 @@ class Permissions:
                 log.key_index, log.replaced_count = entry.index, log.device_count
             case Promotion():
                 log.promotion_index = entry.index
-        if is_stop and not (is_ramping and log.stop_index >= log.ramp_index):
-            log.stop_index, log.stop_unix_time = entry.index, entry.unix_time
-        if not is_ramping:
-            log.ramp_index = entry.index
+        if is_stop:
+            log.batch_unix_time = entry.unix_time if batch_size >= _MIN_BATCH_DEVICE_COUNT else -math.inf
+            if command_index == entry.index:
+                log.stop_index, log.stop_unix_time = entry.index, entry.unix_time
         if entry.is_restore:
             log.restore_index, log.restored_count = entry.index, log.device_count
             log.may_lack_enrolments = self._may_lack_enrolments() or not (
@@ -286,26 +261,45 @@ class Permissions:
     def _may_lack_enrolments(self) -> bool:
         return self.log.may_lack_enrolments and self.log.elapsed_seconds < self.log.restore_expiry_seconds
 
-    def find_leaving_devices(self, rows: Rows) -> BoolArray:
-        """Return which devices are outside the rollout once every ramp has ended."""
-        return ~self._matcher.is_in_share(self.columns["share_index"][rows], self.columns["threshold"][rows])
-
     def _set_rollout(self, rollout: Rollout | None, index: int) -> bool:
         """Return True if a device leaves the rollout, now or during a ramp."""
         has_new_key = (rollout and rollout.key) != (self.log.rollout and self.log.rollout.key)
-        self.log.rollout = rollout
-        self._matcher = _ShareMatcher(self.log)
+        log, earlier_steps = self.log, _get_running_steps(self.log.rollout)
+        log.rollout = rollout
+        log.ramp_indexes = {
+            ramp_id: log.ramp_indexes[ramp_id] if ramp_id in earlier_steps else index
+            for ramp_id in _get_running_steps(rollout)
+        }
+        self._matcher = ShareMatcher(rollout, list(log.ramp_indexes))
 
         def update_chunk(rows: slice) -> bool:
             if has_new_key:
                 self._compute_thresholds(rows)
-            was_in_rollout = self.columns["start_index"][rows] > self.columns["stop_index"][rows]
-            self._update_periods(rows, index)
-            return bool((was_in_rollout & self.find_leaving_devices(rows)).any())
+            return self._update_periods(rows, index, index)
 
-        return True in set(map_chunks(update_chunk, 1, self.log.device_count + 1))
+        return True in set(map_chunks(update_chunk, 1, log.device_count + 1))
 
-    def _enrol_devices(self, archive: Archive, body: Enrolment, index: int) -> bool:
+    def _list_reached_keys(self) -> Column:
+        """Return, by slot, the highest step key that each ramp has reached."""
+        steps = _get_running_steps(self.log.rollout)
+        keys = (
+            i << STEP_BITS | steps.get(r, (1 << STEP_BITS) - 1) for i, r in enumerate(self.log.ramp_indexes)
+        )
+        return np.fromiter(keys, np.uint16)
+
+    def _apply_step(self, rollout: Rollout, index: int) -> None:
+        """It reads two bytes of each row, and writes only the rows that the step moves."""
+        previous_keys, columns = self._list_reached_keys(), self.columns
+        self.log.rollout = rollout
+        for previous_key, key in zip(previous_keys, self._list_reached_keys(), strict=True):
+            if key > previous_key:
+                for chunk in iterate_chunks(1, self.log.device_count + 1):
+                    keys = columns["step_key"][chunk]
+                    rows = chunk.start + np.flatnonzero((keys > previous_key) & (keys <= key))
+                    columns["step_key"][rows] = 0
+                    self._toggle_periods(rows, index)
+
+    def _enrol_devices(self, archive: Archive, body: Enrolment, index: int, command_index: int) -> bool:
         """Return True if new labels take a device out of the rollout."""
         log, devices = self.log, body.devices
         agent_ids = compute_agent_ids([device.name for device in devices])
@@ -333,27 +327,52 @@ class Permissions:
         if self._may_lack_enrolments():
             log.restored_count = log.device_count
         self._compute_thresholds(rows)
-        self._update_periods(rows, index)
-        return bool((self.columns["stop_index"][rows] == index).any())
+        return self._update_periods(rows, index, command_index)
 
     def _compute_thresholds(self, rows: Rows) -> None:
         if rollout := self.log.rollout:
             thresholds = [compute_threshold(rollout.key, i) for i in self.columns["agent_id"][rows].tolist()]
             self.columns["threshold"][rows] = np.array(thresholds, np.uint64)
 
-    def _update_periods(self, rows: Rows, index: int) -> None:
+    def _toggle_periods(self, rows: IntArray, index: int) -> None:
+        """End the period of each of `rows` that is in the rollout, and start one for the others."""
         columns = self.columns
-        start_indexes, stop_indexes = columns["start_index"][rows], columns["stop_index"][rows]
-        if not len(start_indexes):
-            return
-        columns["share_index"][rows], is_in_rollout = self._matcher.match_devices(
+        was_in_rollout = columns["start_index"][rows] > columns["stop_index"][rows]
+        columns["stop_index"][rows[was_in_rollout]] = index
+        rows = rows[~was_in_rollout]
+        columns["first_start_index"][rows[columns["start_index"][rows] == 0]] = index
+        columns["previous_stop_index"][rows] = columns["stop_index"][rows]
+        columns["start_index"][rows] = index
+
+    def _update_periods(self, rows: Rows, index: int, command_index: int) -> bool:
+        """Return True if the command at `command_index` stops one of `rows`, now or during its ramp."""
+        columns = self.columns
+        row_indexes = np.arange(rows.start, rows.stop) if isinstance(rows, slice) else rows
+        if not len(row_indexes):
+            return False
+        was_in_rollout = columns["start_index"][rows] > columns["stop_index"][rows]
+        was_scheduled = was_in_rollout & (columns["step_key"][rows] > 0)
+        columns["share_index"][rows], is_in_rollout, step_keys = self._matcher.match_devices(
             self.list_label_hashes(rows), columns["threshold"][rows]
         )
-        is_in_rollout &= columns["revocation_index"][rows] == 0
-        was_in_rollout = start_indexes > stop_indexes
-        row_indexes = np.arange(rows.start, rows.stop) if isinstance(rows, slice) else rows
-        started_rows = row_indexes[is_in_rollout & ~was_in_rollout]
-        columns["first_start_index"][row_indexes[is_in_rollout & (start_indexes == 0)]] = index
-        columns["previous_stop_index"][started_rows] = columns["stop_index"][started_rows]
-        columns["start_index"][started_rows] = index
-        columns["stop_index"][row_indexes[was_in_rollout & ~is_in_rollout]] = index
+        command_indexes = np.full(len(row_indexes), command_index)
+        if len(offsets := np.flatnonzero(step_keys)):
+            slots = step_keys[offsets] >> STEP_BITS
+            is_reached = step_keys[offsets] <= self._list_reached_keys()[slots]
+            is_in_rollout[offsets[is_reached]] ^= True
+            step_keys[offsets[is_reached]] = 0
+            is_leaving = ~is_reached & is_in_rollout[offsets]
+            command_indexes[offsets[is_leaving]] = np.take(
+                list(self.log.ramp_indexes.values()), slots[is_leaving]
+            )
+        is_revoked = columns["revocation_index"][rows] > 0
+        is_in_rollout &= ~is_revoked
+        step_keys[is_revoked], command_indexes[is_revoked] = 0, command_index
+        columns["step_key"][rows] = step_keys
+        self._toggle_periods(row_indexes[is_in_rollout != was_in_rollout], index)
+
+        is_leaving = np.where(is_in_rollout, step_keys > 0, was_in_rollout)
+        is_first = is_leaving & ~was_scheduled
+        columns["first_command_index"][row_indexes[is_first]] = command_indexes[is_first]
+        columns["last_command_index"][row_indexes[is_leaving]] = command_indexes[is_leaving]
+        return bool((command_indexes[is_leaving] == command_index).any())

@@ -12,7 +12,7 @@ from fleetgrad.server.admin.api import ListDevices
 from fleetgrad.server.admin.documents import DeviceRecord
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.devices.columns import iterate_chunks
-from fleetgrad.server.devices.labels import hash_label
+from fleetgrad.server.devices.labels import match_labels
 from fleetgrad.server.devices.leases import TableView, classify_devices
 from fleetgrad.server.devices.permissions import Permissions
 from fleetgrad.server.devices.summary import format_release
@@ -66,10 +66,7 @@ def list_rollout_indexes(view: TableView, is_unstopped: bool, after_index: int, 
 
 
 def _match_labels(permissions: Permissions, rows: slice, labels: dict[str, str]) -> BoolArray:
-    has_labels = np.ones(rows.stop - rows.start, bool)
-    for label_hash in map(hash_label, labels.items()):
-        has_labels &= np.any([h == label_hash for h in permissions.list_label_hashes(rows)], axis=0)
-    return has_labels
+    return match_labels(permissions.list_label_hashes(rows), rows.stop - rows.start, labels)
 
 
 def has_labelled_device(permissions: Permissions, labels: dict[str, str]) -> bool:

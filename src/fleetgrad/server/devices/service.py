@@ -35,7 +35,6 @@ from fleetgrad.storage.commit_log import CommitLog, EtcdError
 PAGES_PATH = "/v1/device-pages"
 _UPDATE_INTERVAL_SECONDS = 1.0
 _PEER_INTERVAL_SECONDS = 5.0
-_CHECKPOINT_INTERVAL_SECONDS = 60.0
 _PAGE_TIMEOUT_SECONDS = 5.0
 _PEER_WAIT_SECONDS = 0.8
 """A query counts without a peer whose pass has run for this long."""
@@ -208,7 +207,7 @@ class DeviceService:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(self._repeat_operation(self._update_table, _UPDATE_INTERVAL_SECONDS))
                 tasks.create_task(
-                    self._repeat_operation(DeviceTable.save_checkpoint, _CHECKPOINT_INTERVAL_SECONDS)
+                    self._repeat_operation(DeviceTable.save_due_checkpoint, _UPDATE_INTERVAL_SECONDS)
                 )
                 tasks.create_task(self._pollers[self._config.name].repeat_passes())
                 tasks.create_task(run_peer_tasks(self._list_peers, self._poll_peer))

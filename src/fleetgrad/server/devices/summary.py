@@ -15,11 +15,13 @@ from fleetgrad.coordinator.rollout import find_share, format_labels, list_curren
 from fleetgrad.coordinator.stops import PolicyGroup
 from fleetgrad.protocol.messages import DeviceActivity
 from fleetgrad.server.admin import documents
+from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.monitoring.round_statistics import MAX_REPORTED_LABEL_COUNT, LabelCensus
-from fleetgrad.server.devices import stop_progress
 from fleetgrad.server.devices.columns import Column, map_chunks
 from fleetgrad.server.devices.labels import HashIndex, Label, hash_label
 from fleetgrad.server.devices.leases import MIN_ROLLOUT_RELEASE, DeviceStates, TableView, classify_devices
+from fleetgrad.server.devices.shares import list_shares
+from fleetgrad.server.devices.stop_progress import StopSelection, count_devices
 from fleetgrad.storage.archive import Archive
 
 _MAX_RELEASE_COUNT = 20
@@ -146,16 +148,27 @@ def create_label_census(view: TableView, summary: documents.RolloutSummary) -> L
     return LabelCensus(device_counts, count_labels)
 
 
-def summarize_rollout(archive: Archive, view: TableView) -> documents.RolloutSummary:
+def _get_command_time(archive: Archive, view: TableView, entry_index: int) -> float:
+    log = view.permissions.log
+    if entry_index > min(log.head_index, archive.head_index):
+        raise UnavailableError(f"the device table has yet to reach entry_index={entry_index}")
+    return archive.entries.read_entry(entry_index).unix_time
+
+
+def summarize_rollout(
+    archive: Archive, view: TableView, selection: StopSelection | None = None
+) -> documents.RolloutSummary:
+    """Its `stop` is that of `selection`, or else the last one."""
     log, labels = view.permissions.log, sorted(set(_iterate_common_labels(archive, view)))
-    label_index, shares = HashIndex(list(map(hash_label, labels))), log.list_shares()
+    label_index, shares = HashIndex(list(map(hash_label, labels))), list_shares(log.rollout)
     share_counts, label_counts = (
         np.zeros((n, _KIND_COUNT), np.int64) for n in (len(shares), len(labels) + 1)
     )
     totals, releases, release_counts = Counter[str](), [], []
-    stop = documents.StopProgress(log.stop_index, log.stop_unix_time) if log.stop_index else None
+    stop_time = _get_command_time(archive, view, selection.entry_index) if selection else log.stop_unix_time
+    selection, stop_counts = selection or StopSelection(log.stop_index), Counter[str]()
     stable_policy, group_counts = archive.state.stable_policy, np.zeros(len(PolicyGroup), np.int64)
-    lock = threading.Lock()
+    lock, has_stop = threading.Lock(), selection.entry_index > 0
 
     def count_chunk(rows: slice) -> None:
         kinds = _encode_kinds(states := classify_devices(view, rows))
@@ -168,12 +181,12 @@ def summarize_rollout(archive: Archive, view: TableView) -> documents.RolloutSum
         values = np.maximum(view.records["release"][rows], MIN_ROLLOUT_RELEASE - 1)
         values = np.maximum(values, np.uint32(_NO_RELEASE) * (view.records["report_index"][rows] == 0))
         values, counts = np.unique(values[kinds != _OMITTED_KIND], return_counts=True)
+        chunk_stop_counts = count_devices(view, rows, states, selection, stop_time) if has_stop else {}
         with lock:
             share_counts[:] += chunk_share_counts
             label_counts[:] += chunk_label_counts
             group_counts[:] += chunk_group_counts
-            if stop:
-                stop_progress.add_devices(stop, view, rows, states)
+            stop_counts.update(chunk_stop_counts)
             totals["unstopped"] += int(np.count_nonzero(states.is_unstopped))
             totals["rolled_back"] += int(np.count_nonzero(states.is_rolled_back))
             totals["presumed_unstopped"] += int(np.count_nonzero(states.is_presumed & states.is_unstopped))
@@ -205,7 +218,7 @@ def summarize_rollout(archive: Archive, view: TableView) -> documents.RolloutSum
         totals["presumed_unstopped"],
         totals["presumed_rolled_back"],
         view.incomplete_replicas,
-        stop,
+        documents.StopProgress(selection.entry_index, stop_time, **stop_counts) if has_stop else None,
         [
             documents.RampProgress(ramp.labels, ramp.fraction, ramp.seconds, ramp.progress)
             for ramp in list_effective_ramps(log.rollout)

@@ -1,12 +1,13 @@
 """One replica's device table: its updates, its pages for peers, and its checkpoints.
 
 Invariant: `coverage` never claims a grant that `records` lacks. So rows are merged before the spans that
-cover them, and flushed before the checkpoint that names those spans.
+cover them, and a checkpoint has both or neither. The table itself is in memory, so no lost or damaged file
+can change it. What a checkpoint lacks is rebuilt from the log, the contact rings and the peers.
 """
 
 import contextlib
+import logging
 import os
-import shutil
 import threading
 import time
 from collections.abc import Iterator, Mapping
@@ -17,7 +18,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from fleetgrad.config.replica import Membership
-from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, RolloutEntry
+from fleetgrad.coordinator.entries import Entry, RolloutEntry
+from fleetgrad.server.devices import checkpoints, saved_table
 from fleetgrad.server.devices.columns import Column, iterate_chunks
 from fleetgrad.server.devices.contact_ring import ContactReader, RunCursor, get_ring_path
 from fleetgrad.server.devices.coverage import (
@@ -30,17 +32,21 @@ from fleetgrad.server.devices.coverage import (
     merge_coverage,
     merge_gaps,
 )
-from fleetgrad.server.devices.leases import MIN_LEASE_RELEASE, TableView
-from fleetgrad.server.devices.permissions import LogSummary, Permissions
+from fleetgrad.server.devices.leases import MIN_LEASE_RELEASE, TableView, find_released_indexes
+from fleetgrad.server.devices.permissions import ExpiredLeases, LogSummary, Permissions
 from fleetgrad.server.devices.records import RECORD, Records, convert_contacts
-from fleetgrad.server.files import write_file_durably
 from fleetgrad.storage.archive import Archive
 
 PAGE_RECORD_COUNT = 30_000
+_CHECKPOINT_INTERVAL_SECONDS = 60.0
+_CONTACT_INTERVAL_SECONDS = 1.0
+"""While the table catches up with the log, so that the rings do not overflow."""
 _ONLINE_SECONDS = 5400
 """An online device fetches at least hourly, over a link that may be slow."""
 _POLLING_SECONDS, _MIN_POLLING_SECONDS = 600, 60
 """Three polls, and the limit to which a scaled clock shortens them."""
+
+logger = logging.getLogger(__name__)
 
 
 class PageCursor(msgspec.Struct, frozen=True):
@@ -60,15 +66,16 @@ class Page(msgspec.Struct, frozen=True):
     unix_time: float
     change_number: int
     coverage: Coverage
+    expired_leases: ExpiredLeases = ExpiredLeases()
+    """Release 0.8.0 neither sends nor reads it."""
 
 
 class _Checkpoint(msgspec.Struct):
     creation_time: float
-    log: LogSummary | None = None
-    """None while the permission columns may be ahead of it. They are then rebuilt from the log."""
-    coverage: Coverage = {}
-    ring_cursors: dict[int, dict[int, RunCursor]] = {}
-    file_sizes: dict[str, int] = {}
+    log: LogSummary
+    coverage: Coverage
+    ring_cursors: dict[int, dict[int, RunCursor]]
+    expired_leases: ExpiredLeases
 
 
 class DeviceTable:
@@ -86,43 +93,75 @@ class DeviceTable:
         self._grant_ranges: dict[str, tuple[int, int | None]] = {}
         self._rings = [ContactReader(get_ring_path(directory, i)) for i in range(worker_counts[replica_name])]
         self._table_id = os.urandom(8).hex()
-        self._checkpoint = self._read_checkpoint()
-        if self._checkpoint.log is None:
-            shutil.rmtree(directory / "permissions", ignore_errors=True)
-        self.permissions = Permissions(directory / "permissions", self._checkpoint.log or LogSummary())
+        self.permissions, self.records = Permissions(LogSummary()), Records()
         self._permissions_lock = threading.Lock()
         self._is_applying_entry = False
-        self.records = Records(directory / "records")
-        self.records.columns.reserve_rows(self.permissions.columns.row_count)
-        self._coverage, self._ring_cursors = self._checkpoint.coverage, dict(self._checkpoint.ring_cursors)
-        self._first_pages: dict[str, Page] = {}
+        self._creation_time = time.time()
+        self._coverage: Coverage = {}
+        self._ring_cursors: dict[int, dict[int, RunCursor]] = {}
+        self._expired_leases = ExpiredLeases()
+        self._passes: dict[str, tuple[Page | None, PageCursor]] = {}
+        """By peer: the first page of the current pass, and the cursor of the next page."""
         self._idle_indexes: dict[str, int] = {}
+        self._checkpoint_path = directory / "table"
+        self._checkpoint_time = time.monotonic()
+        self._load_checkpoint()
+        if saved_table.has_saved_table(directory):
+            self._import_saved_table()
 
-    def _read_checkpoint(self) -> _Checkpoint:
-        with contextlib.suppress(OSError, msgspec.DecodeError):
-            checkpoint = msgspec.msgpack.decode(
-                (self._directory / "checkpoint").read_bytes(), type=_Checkpoint
-            )
-            if all(
-                (self._directory / name).stat().st_size >= size
-                for name, size in checkpoint.file_sizes.items()
-            ):
-                return checkpoint
-        (self._directory / "checkpoint").unlink(missing_ok=True)
-        return _Checkpoint(time.time())
+    def _load_checkpoint(self) -> None:
+        if (manifest := checkpoints.read_manifest(self._checkpoint_path)) is None:
+            return
+        checkpoint = msgspec.msgpack.decode(manifest.document, type=_Checkpoint)
+        permissions, records = Permissions(checkpoint.log), Records()
+        self._expired_leases = checkpoint.expired_leases.merge_with(checkpoint.log.get_expired_leases())
+        if checkpoints.load_columns(
+            self._checkpoint_path, manifest.groups["permissions"], permissions.columns
+        ):
+            self.permissions = permissions
+        else:
+            logger.warning("the device table's saved permissions are damaged; rebuilding them from the log")
+        if checkpoints.load_columns(self._checkpoint_path, manifest.groups["records"], records.columns):
+            records.mark_loaded_rows()
+            self.records, self._creation_time = records, checkpoint.creation_time
+            self._coverage, self._ring_cursors = checkpoint.coverage, checkpoint.ring_cursors
+        else:
+            logger.warning("the device table's saved records are damaged; copying them from the peers")
+        self.records.reserve_rows(self.permissions.columns.row_count)
 
-    def _write_checkpoint(self, checkpoint: _Checkpoint) -> None:
-        write_file_durably(self._directory / "checkpoint", msgspec.msgpack.encode(checkpoint))
-        self._checkpoint = checkpoint
+    def _import_saved_table(self) -> None:
+        for records in saved_table.iterate_saved_records(self._directory):
+            self.records.merge_records(records)
+        if checkpoint := saved_table.read_saved_checkpoint(self._directory):
+            self._creation_time = checkpoint.creation_time
+            self._coverage = merge_coverage(self._coverage, checkpoint.coverage)
+            self._ring_cursors |= checkpoint.ring_cursors
+            if checkpoint.log:
+                self._expired_leases = self._expired_leases.merge_with(checkpoint.log.get_expired_leases())
+        self.save_checkpoint()
+        saved_table.delete_saved_table(self._directory)
 
     def save_checkpoint(self) -> None:
-        self.permissions.columns.flush_columns()
-        self.records.columns.flush_columns()
-        sizes = {str(p.relative_to(self._directory)): p.stat().st_size for p in self._directory.glob("*/*")}
-        log = None if self._is_applying_entry else self.permissions.log
-        self._write_checkpoint(
-            _Checkpoint(self._checkpoint.creation_time, log, self._coverage, dict(self._ring_cursors), sizes)
-        )
+        """After an entry that failed halfway, the previous checkpoint stays."""
+        if not self._is_applying_entry:
+            checkpoint = _Checkpoint(
+                self._creation_time,
+                self.permissions.log,
+                self._coverage,
+                self._ring_cursors,
+                self._expired_leases,
+            )
+            groups = {"permissions": self.permissions.columns, "records": self.records.columns}
+            checkpoints.save_checkpoint(self._checkpoint_path, msgspec.msgpack.encode(checkpoint), groups)
+
+    def save_due_checkpoint(self) -> None:
+        """A failure only makes the next start replay more, so the table keeps serving."""
+        if time.monotonic() >= self._checkpoint_time + _CHECKPOINT_INTERVAL_SECONDS:
+            try:
+                self.save_checkpoint()
+            except OSError as error:
+                logger.warning("cannot save the device table: %s", error)
+            self._checkpoint_time = time.monotonic()
 
     def set_membership(self, membership: Membership) -> None:
         """Call it before the table follows the log beyond that record."""
@@ -141,31 +180,32 @@ class DeviceTable:
         return [Gap(max(first, first_index), end) for first, end in gaps if end > first_index]
 
     def follow_log(self, archive: Archive, is_cancelled: threading.Event | None = None) -> None:
+        contact_time = time.monotonic()
         for entry in self.permissions.iterate_new_entries(archive):
             if is_cancelled and is_cancelled.is_set():
                 return
             self._apply_entry(archive, entry)
+            if time.monotonic() >= contact_time + _CONTACT_INTERVAL_SECONDS:
+                self.merge_contacts()
+                self.save_due_checkpoint()
+                contact_time = time.monotonic()
+        self.permissions.log.apply_expired_leases(self._expired_leases)
 
     def _apply_entry(self, archive: Archive, entry: Entry) -> None:
-        if isinstance(entry.body, Enrolment | Revocation | RolloutEntry) and self._checkpoint.log is not None:
-            self._write_checkpoint(replace(self._checkpoint, log=None))
-        if isinstance(entry.body, RolloutEntry):
+        if isinstance(entry.body, RolloutEntry) and not entry.body.is_ramp_step:
             self._record_released_stops()
         with self._permissions_lock:
             self._is_applying_entry = True
             self.permissions.apply_entry(archive, entry)
-            self.records.columns.reserve_rows(self.permissions.columns.row_count)
+            self.records.reserve_rows(self.permissions.columns.row_count)
             self._is_applying_entry = False
 
     def _record_released_stops(self) -> None:
         """Keep each acknowledged stop: a device without a later grant need not acknowledge the next."""
         for rows in iterate_chunks(1, self.permissions.log.device_count + 1):
-            stop_indexes, columns = self.permissions.columns["stop_index"][rows], self.records.columns
-            offsets = np.flatnonzero(
-                (columns["acknowledged_index"][rows] >= stop_indexes)
-                & (columns["released_index"][rows] < stop_indexes)
-            )
-            self.records.raise_values("released_index", rows.start + offsets, stop_indexes[offsets])
+            indexes = find_released_indexes(self.permissions, self.records.columns, rows)
+            offsets = np.flatnonzero(indexes > self.records.columns["released_index"][rows])
+            self.records.raise_values("released_index", rows.start + offsets, indexes[offsets])
 
     def merge_contacts(self) -> None:
         for worker_index, ring in enumerate(self._rings):
@@ -218,6 +258,7 @@ class DeviceTable:
             time.time(),
             self.records.change_number,
             self._coverage,
+            self._expired_leases.merge_with(self.permissions.log.get_expired_leases()),
         )
 
     def merge_page(self, peer_name: str, page: Page) -> PageCursor:
@@ -227,13 +268,20 @@ class DeviceTable:
         records: Column = np.frombuffer(page.records, RECORD).copy()
         records["report_time"] += time.time() - page.unix_time  # the peer's clock may differ
         self.records.merge_records(records)
-        if page.cursor.first_row == 0:
-            self._first_pages[peer_name] = replace(page, records=b"")
+        self._expired_leases = self._expired_leases.merge_with(page.expired_leases)
+        self.permissions.log.apply_expired_leases(self._expired_leases)
+        first_page, cursor = self._passes.get(peer_name, (None, PageCursor()))
+        if page.cursor not in (cursor, PageCursor(page.cursor.table_id)):
+            return PageCursor()  # it follows pages that this table has not merged
+        if first_page is None or page.cursor.first_row == 0:
+            first_page = replace(page, records=b"")
         if page.next_row:
-            return replace(page.cursor, first_row=page.next_row)
-        first_page = self._first_pages[peer_name]
-        self._coverage = merge_coverage(self._coverage, first_page.coverage)
-        return PageCursor(page.cursor.table_id, first_page.change_number)
+            cursor = replace(page.cursor, first_row=page.next_row)
+        else:
+            self._coverage = merge_coverage(self._coverage, first_page.coverage)
+            cursor = PageCursor(page.cursor.table_id, first_page.change_number)
+        self._passes[peer_name] = first_page, cursor
+        return cursor
 
     def _has_leaseless_firmware(self) -> bool:
         columns = self.records.columns
@@ -257,6 +305,7 @@ class DeviceTable:
                 sorted(set(map(get_replica_name, self.list_incomplete_workers(end_index)))),
                 self._has_leaseless_firmware(),
                 time.time() - _ONLINE_SECONDS / time_scale,
-                self._checkpoint.creation_time,
+                self._creation_time,
                 time.time() - max(_POLLING_SECONDS / time_scale, _MIN_POLLING_SECONDS),
+                time.time(),
             )

@@ -14,6 +14,7 @@ from fleetgrad.server.admin.queries.suspects import list_suspects
 from fleetgrad.server.devices import key_reach, queries
 from fleetgrad.server.devices.leases import TableView
 from fleetgrad.server.devices.service import DeviceService
+from fleetgrad.server.devices.stop_progress import StopSelection
 from fleetgrad.server.devices.summary import summarize_rollout
 from fleetgrad.storage.archive import Archive
 
@@ -78,7 +79,8 @@ async def answer_device_request(
         max_count = request.max_device_count
         if max_count is not None and await reader.run_query(Archive.count_enrolled_agents) > max_count:
             raise InputError(f"the fleet has over {max_count} devices; `rollout show` counts them")
-        return await service.run_query(summarize_rollout)
+        selection = StopSelection(request.stop_index, request.stop_labels) if request.stop_index else None
+        return await service.run_query(partial(summarize_rollout, selection=selection))
     if isinstance(request, api.HasLabelledDevice):
         return await service.has_labelled_device(request.labels)
     if isinstance(request, api.ListRolloutDevices):

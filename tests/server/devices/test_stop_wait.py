@@ -1,0 +1,143 @@
+"""`--wait` succeeds only by the acknowledgements of its own command's devices."""
+
+import time
+
+import pytest
+
+from fleetgrad.cli import stop_wait
+from fleetgrad.coordinator.entries import FormatUpgrade, Revocation
+from fleetgrad.errors import FleetgradError
+from fleetgrad.server.devices import permissions
+from fleetgrad.server.devices.stop_progress import StopSelection
+from tests.server.devices.harness import Cluster
+
+NORTH, HOSPITALS, SOUTH = range(20), [20], [21, 22, 23]
+
+
+class Fleet(Cluster):
+    """All devices have a lease. It answers as an `AdminClient` does."""
+
+    def __init__(self, directory, monkeypatch):
+        super().__init__(directory, 24)
+        monkeypatch.setattr(time, "time", lambda: self.coordinator.now)
+        self.coordinator.commit(FormatUpgrade(2))
+        for group, indexes in (("north", NORTH), ("hospital", HOSPITALS), ("south", SOUTH)):
+            self.set_labels(indexes, group=group)
+        self.set_share(1.0)
+        self.poll_devices(range(24))
+
+    def poll_devices(self, indexes):
+        self.coordinator.now += 30
+        for index in indexes:
+            self.coordinator.now -= 30
+            if token := self.fetch_policy(index).stop_token:
+                self.clients[index].request(stop_token=token)
+        self.summarize_rollout()
+
+    def send_request(self, request, result_type, timeout_seconds):
+        selection = StopSelection(request.stop_index, request.stop_labels) if request.stop_index else None
+        return self.summarize_rollout(selection)
+
+    def wait_for_stop(self, entry_index=0, labels=None, timeout_seconds=0):
+        return stop_wait.wait_for_stop(self, 0.95, timeout_seconds, entry_index, labels).stop
+
+
+@pytest.fixture
+def fleet(tmp_path, monkeypatch):
+    return Fleet(tmp_path, monkeypatch)
+
+
+@pytest.mark.parametrize("south_fractions", [(0.1, 1.0), (1.0, 0.0)])
+@pytest.mark.parametrize("is_north_stopped", [False, True])
+def test_other_commands_neither_end_nor_prolong_a_wait(fleet, south_fractions, is_north_stopped):
+    for fraction, seconds in zip(south_fractions, (0, 600_000), strict=True):
+        fleet.set_share(fraction, seconds, {"group": "south"})
+    fleet.set_share(0.0, labels={"group": "north"})
+    fleet.poll_devices(NORTH if is_north_stopped else ())
+    index = fleet.set_share(0.0, labels=(labels := {"group": "hospital"}))
+    with pytest.raises(FleetgradError, match="0 of 1 online devices"):
+        fleet.wait_for_stop(index, labels)
+    with pytest.raises(FleetgradError, match=" 0 of "):
+        fleet.wait_for_stop()
+    fleet.poll_devices(HOSPITALS)
+    assert fleet.wait_for_stop(index, labels).stopped_count == 1
+
+
+def test_revocation_during_a_wait_does_not_reset_it(fleet):
+    index = fleet.set_share(0.0, labels=(labels := {"group": "north"}))
+    fleet.poll_devices(NORTH[:19])
+    fleet.coordinator.commit(Revocation([24]))
+    assert fleet.wait_for_stop(index, labels).stopped_count == 19
+
+
+def test_rollback_during_a_ramp_is_a_stop_of_its_own(fleet):
+    fleet.set_share(0.0, 600)
+    fleet.poll_devices(())
+    fleet.commit_commands("rollback")
+    stop = fleet.summarize_rollout().stop
+    assert (stop.entry_index, stop.unix_time) == (fleet.coordinator.state.head_index, fleet.coordinator.now)
+
+
+def test_offline_devices_do_not_count_as_stopped_online_devices(fleet):
+    index = fleet.set_share(0.0)
+    fleet.poll_devices(range(23))
+    fleet.coordinator.now += 700
+    fleet.fetch_policy(23)
+    with pytest.raises(FleetgradError, match="0 of 1 online devices"):
+        fleet.wait_for_stop(index, {})
+
+
+@pytest.mark.parametrize("timeout_seconds", [0, None])
+@pytest.mark.parametrize("ramp_seconds", [0, 600])
+@pytest.mark.parametrize("stopped_count", [0, 5])
+def test_silence_after_the_command_is_no_success(fleet, timeout_seconds, ramp_seconds, stopped_count):
+    index = fleet.set_share(0.0, ramp_seconds)
+    fleet.poll_devices(range(stopped_count))
+    fleet.coordinator.now += 700
+    with pytest.raises(FleetgradError, match="went offline without an acknowledgement"):
+        fleet.wait_for_stop(index, {}, timeout_seconds)
+
+
+def test_devices_that_were_offline_before_are_not_awaited_unless_all_were(fleet):
+    fleet.coordinator.now += 700
+    index = fleet.set_share(0.0)
+    with pytest.raises(FleetgradError, match="24 offline devices may still act"):
+        fleet.wait_for_stop(index, {}, None)
+    fleet.poll_devices([0])
+    assert fleet.wait_for_stop(index, {}).offline_unstopped_count == 23
+    fleet.coordinator.now += 700
+    assert fleet.wait_for_stop(index, {}).offline_stopped_count == 1
+
+
+@pytest.mark.parametrize("ramp_seconds", [0, 600])
+def test_cancelled_stop_is_no_success(fleet, ramp_seconds):
+    index = fleet.set_share(0.0, ramp_seconds)
+    fleet.set_share(1.0)
+    with pytest.raises(FleetgradError, match="a later command lets 24 act"):
+        fleet.wait_for_stop(index, {}, None)
+
+
+def test_stop_that_takes_over_a_ramp_completes_both_waits(fleet):
+    indexes = [fleet.set_share(0.0, 600), fleet.set_share(0.0)]
+    fleet.poll_devices(range(24))
+    assert [fleet.wait_for_stop(index, {}).stopped_count for index in indexes] == [24, 24]
+
+
+def test_acknowledgement_of_an_earlier_stop_does_not_count_again(fleet):
+    fleet.set_share(0.0)
+    fleet.poll_devices(NORTH)
+    fleet.set_share(1.0)
+    index = fleet.set_share(0.0)
+    fleet.poll_devices(NORTH)
+    with pytest.raises(FleetgradError, match="0 of 4 online devices"):
+        fleet.wait_for_stop(index, {})
+
+
+def test_batches_of_a_mass_revocation_are_one_stop(fleet, monkeypatch):
+    monkeypatch.setattr(permissions, "_MIN_BATCH_DEVICE_COUNT", 10)
+    for agent_indexes in (range(1, 11), range(11, 21), [21]):
+        fleet.coordinator.commit(Revocation(list(agent_indexes)))
+    fleet.poll_devices(NORTH)
+    assert fleet.wait_for_stop().stopped_count == 20
+    fleet.coordinator.commit(Revocation([22]))
+    assert fleet.summarize_rollout().stop.stopped_count == 0
