@@ -77,7 +77,7 @@ class Gateway:
         self.sessions = SessionTable(committed, server_private_key)
         secrets = open_secrets(committed.state, server_private_key)
         self._slots = secrets.create_slot_assigner()
-        self._stop_tokens = StopTokens(committed, secrets.stop_secret, cluster_id)
+        self._stop_tokens = StopTokens(committed, self.sessions, secrets.stop_secret, cluster_id)
         self._permissions = Permissions(committed, self.sessions)
         self._updates = UpdateSource(committed)
         self._arrivals: list[Arrival] = []

@@ -52,10 +52,13 @@ SESSION = np.dtype(
         ("permission_number", "i8"),  # `Permissions` maintains it and the next two
         ("is_in_rollout", "?"),
         ("is_canary", "?"),
+        ("history_number", "i8"),  # `StopTokens` maintains it and the next two; 0 if they are unknown
+        ("stop_index", "i8"),
+        ("stop_version", "u8"),
     ],
     align=True,
 )
-_INITIAL_VALUES = BURST_TOKENS, -np.inf, -np.inf, -np.inf, 0, 0, 0, -1, b"", 0, False, False
+_INITIAL_VALUES = BURST_TOKENS, -np.inf, -np.inf, -np.inf, 0, 0, 0, -1, b"", 0, False, False, 0, 0, 0
 """Of the fields from `tokens` on."""
 
 
@@ -153,14 +156,15 @@ class SessionTable:
             return None
         if self.rows["public_key"][index].tobytes() == device.public_key:
             self._labels[index] = sys.intern(msgspec.json.encode(device.labels).decode())
-            self.rows["permission_number"][index] = 0
+            self.rows["permission_number"][index] = self.rows["history_number"][index] = 0
         else:
             self._remove_sessions(np.array([index]))
         return int(self.rows["agent_index"][index])
 
     def revoke_sessions(self, agent_indexes: list[int]) -> None:
         rows = self.rows[: len(self._labels)]
-        rows["is_revoked"] |= np.isin(rows["agent_index"], agent_indexes)
+        indexes = np.flatnonzero(np.isin(rows["agent_index"], agent_indexes))
+        rows["is_revoked"][indexes], rows["history_number"][indexes] = True, 0
 
     def apply_limits(
         self, indexes: IntArray, counters: IntArray, times: FloatArray, round_seconds: float

@@ -16,6 +16,8 @@ from fleetgrad.arrays import BoolArray, IntArray
 from fleetgrad.coordinator.batches import Exchanges, Rows, create_object_array
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, Rollback, RolloutEntry
+from fleetgrad.coordinator.permissions import RolloutHistory
+from fleetgrad.coordinator.sessions import SessionTable
 from fleetgrad.coordinator.state import State
 from fleetgrad.protocol.messages import DeviceActivity, DeviceReport, Request
 
@@ -106,20 +108,33 @@ class StopTokens:
     """A token is a log index, and a tag that binds it to one device and one cluster.
 
     A restored cluster assigns lost indexes again, so it must not accept the lost cluster's tokens.
+
+    A device echoes each new token at once, so it gets one only until it has acknowledged its own last stop.
+    Its session has upper bounds on that stop's index and version. Other devices' changes do not raise them.
     """
 
-    def __init__(self, committed: CommittedState, secret: bytes, cluster_id: str) -> None:
+    def __init__(
+        self, committed: CommittedState, sessions: SessionTable, secret: bytes, cluster_id: str
+    ) -> None:
         self._committed = committed
+        self._sessions = sessions
         self._hasher = hashlib.blake2b(
             cluster_id.encode(), key=secret, person=b"fleetgrad-stop", digest_size=_TAG_SIZE
         )
         self._change_index = next(committed.iterate_admin_entries()).index
         self._change_version = committed.state.version
         """Upper bounds on the last `PermissionChange`, and on the last version that does not follow it."""
+        self._rollback_index, self._applied_index = self._change_index, committed.state.head_index
+        self._history = RolloutHistory(committed.state.rollout)
 
     def apply_entry(self, entry: Entry) -> None:
+        self._applied_index = entry.index
         if isinstance(entry.body, PermissionChange):
             self._change_index, self._change_version = entry.index, self._committed.state.version
+        if isinstance(entry.body, Rollback):
+            self._rollback_index = entry.index
+        elif isinstance(entry.body, RolloutEntry):
+            self._history.apply_entry(entry.body)
 
     def _create_token(self, agent_id: int, log_index: int) -> bytes:
         hasher, index_bytes = self._hasher.copy(), log_index.to_bytes(_INDEX_SIZE, "little")
@@ -143,17 +158,44 @@ class StopTokens:
             log_indexes[indexes] = list(map(self._read_token, agent_ids, tokens))
         return log_indexes
 
+    def _update_sessions(self, indexes: IntArray) -> None:
+        """Raise the bounds of those of these stopped devices that may have been permitted since."""
+        sessions, number = self._sessions.rows, self._history.number
+        indexes = indexes[sessions["history_number"][indexes] != number]
+        numbers = sessions["history_number"][indexes]
+        is_raised = numbers == 0
+        offsets = np.flatnonzero(~is_raised & ~sessions["is_revoked"][indexes])
+        agent_ids = sessions["agent_id"][indexes[offsets]].tolist()
+        labels = map(self._sessions.get_labels_json, indexes[offsets].tolist())
+        is_raised[offsets] = list(
+            map(self._history.may_have_acted, numbers[offsets].tolist(), agent_ids, labels)
+        )
+        sessions["stop_index"][indexes[is_raised]] = self._change_index
+        sessions["stop_version"][indexes[is_raised]] = self._change_version
+        sessions["history_number"][indexes] = number
+
+    def _lacks_acknowledgement(self, rows: Rows) -> BoolArray:
+        """Return which requests are from a stopped device, and do not acknowledge its last stop."""
+        sessions, indexes = self._sessions.rows, rows["session_index"]
+        is_stopped = (indexes > 0) & (sessions["is_revoked"][indexes] | ~sessions["is_in_rollout"][indexes])
+        stop_indexes: IntArray | int = self._change_index
+        stop_versions: IntArray | int = self._change_version
+        if self._applied_index == self._committed.state.head_index:
+            self._update_sessions(indexes[is_stopped])
+            stop_indexes, stop_versions = sessions["stop_index"][indexes], sessions["stop_version"][indexes]
+        return np.asarray(
+            is_stopped
+            & (rows["header"]["highest_version_seen"] <= stop_versions)
+            & (rows["acknowledged_index"] < stop_indexes)
+        )
+
     def issue_tokens(self, rows: Rows) -> Rows:
-        """Return the token of each stop, or b"" if there is none or the request acknowledges every change."""
+        """Return the token of each stop, or b"" if there is none or the request acknowledges it."""
         tokens = create_object_array(repeat(b""), len(rows))
-        is_stop = rows["is_rolled_back"] | ~rows["may_act"]
-        if np.count_nonzero(is_stop):
-            indexes = np.flatnonzero(
-                is_stop
-                & rows["body"]["has_sections"]
-                & (rows["header"]["highest_version_seen"] <= self._change_version)
-                & (rows["acknowledged_index"] < self._change_index)
-            )
+        if np.count_nonzero(rows["is_rolled_back"] | ~rows["may_act"]):
+            lacks_rollback = rows["is_rolled_back"] & (rows["acknowledged_index"] < self._rollback_index)
+            needs_token = lacks_rollback | self._lacks_acknowledgement(rows)
+            indexes = np.flatnonzero(needs_token & rows["body"]["has_sections"])
             agent_ids, head_index = rows["envelope"]["agent_id"][indexes], self._committed.state.head_index
             new_tokens = map(self._create_token, agent_ids.tolist(), repeat(head_index))
             tokens[indexes] = create_object_array(new_tokens, len(indexes))

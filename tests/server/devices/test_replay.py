@@ -109,6 +109,10 @@ class Model:
                         path.write_bytes(content)
                 self.old_files = {path: path.read_bytes() for path in paths}
 
+    def classify_devices(self, indexes):
+        self.cluster.counting.synchronize_table([self.cluster.serving])
+        return self.cluster.counting.run_query(classify_devices, np.array(indexes) + 1)
+
     def check_table(self):
         cluster, rows = self.cluster, np.arange(1, len(self.cluster.clients) + 1)
         cluster.counting.update_table()

@@ -114,3 +114,31 @@ def test_label_that_excludes_a_device_is_a_stop(tmp_path):
     cluster.fetch_policy()
     cluster.coordinator.commit(Enrolment([replace(cluster.clients[0].device, labels={"type": "hospital"})]))
     assert count_progress(cluster) == (0, 1, 0, 0)
+
+
+def test_device_that_may_still_act_after_a_stop_is_not_off(tmp_path):
+    cluster = create_acting_cluster(tmp_path)
+    cluster.fetch_policy(0, DeviceActivity.OFF)
+    cluster.commit_commands("stop")
+    assert cluster.summarize_rollout().starting_count == 1
+    cluster.acknowledge_stop()
+    summary = cluster.summarize_rollout()
+    assert (summary.starting_count, summary.activity_counts["off"]) == (0, 1)
+
+
+def test_device_with_a_presumed_lease_is_not_off(cluster):
+    cluster.fetch_policy(0, DeviceActivity.OFF)
+    assert cluster.summarize_rollout().activity_counts == {"unknown": 2, "off": 1}
+    cluster.serving.is_reachable = False
+    cluster.commit_commands("raise", "stop")
+    assert cluster.summarize_rollout().activity_counts == {"unknown": 3}
+
+
+def test_stable_policy_counts_a_device_until_it_has_stopped(tmp_path):
+    cluster = create_acting_cluster(tmp_path)
+    cluster.coordinator.commit(promotion := create_promotion(cluster.coordinator.archive, 0, None, ""))
+    cluster.fetch_policy(held_version=promotion.policy.version)
+    cluster.commit_commands("stop")
+    assert cluster.summarize_rollout().stable_policy.stable_count == 1
+    cluster.acknowledge_stop()
+    assert cluster.summarize_rollout().stable_policy.stable_count == 0

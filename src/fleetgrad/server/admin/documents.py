@@ -171,7 +171,7 @@ class DeviceCounts(msgspec.Struct, kw_only=True):
     permitted_count: int = 0
     """Those in the rollout, and the unstopped ones."""
     starting_count: int = 0
-    """Those in the rollout that last reported `off`, and have been granted a lease."""
+    """Those that last reported `off`, and may act on a lease that they have been granted."""
 
 
 class ShareCounts(DeviceCounts):
@@ -215,7 +215,7 @@ class RampProgress(msgspec.Struct):
 
 
 class StablePolicySummary(msgspec.Struct):
-    """The counts are of the devices in the rollout that may hold a lease, by `stops.PolicyGroup`."""
+    """The counts are of the devices that may hold a lease, by `stops.PolicyGroup`."""
 
     version: int
     source_version: int

@@ -156,12 +156,14 @@ def classify_devices(view: TableView, rows: Rows) -> DeviceStates:
     )
     has_ended_lease = (start_indexes > 0) & ~is_permitted & (activities != DeviceActivity.UNKNOWN)
     np.putmask(activities, has_ended_lease, DeviceActivity.OFF.value)
+    is_presumed = is_permitted & ~has_grant
+    np.putmask(activities, is_presumed & (activities == DeviceActivity.OFF), DeviceActivity.UNKNOWN.value)
     return DeviceStates(
         is_in_rollout,
         revocation_indexes > 0,
         ignores_rollout,
         is_permitted,
-        is_permitted & ~has_grant,
+        is_presumed,
         is_rolled_back,
         has_report & precedes_rollback,
         has_report & (records["report_time"][rows] > view.min_online_time),

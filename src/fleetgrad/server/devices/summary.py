@@ -66,7 +66,7 @@ def _encode_kinds(states: DeviceStates) -> Column:
     may_act = states.is_in_rollout | states.ignores_rollout
     flags = (
         states.is_in_rollout | states.is_permitted,
-        may_act & states.is_permitted & ~states.is_presumed & (states.activities == DeviceActivity.OFF.value),
+        states.is_permitted & (states.activities == DeviceActivity.OFF.value),
         states.is_online & ~states.precedes_rollback & ~states.is_revoked,
         may_act,
         ~states.is_revoked,
@@ -116,7 +116,7 @@ def _count_policy_groups(view: TableView, rows: slice, states: DeviceStates) -> 
     groups = view.records["policy_group"][rows] * (
         report_indexes >= max(log.promotion_index, log.rollback_index)
     )
-    return np.bincount(groups[states.is_in_rollout & states.is_permitted], minlength=len(PolicyGroup))
+    return np.bincount(groups[states.is_permitted], minlength=len(PolicyGroup))
 
 
 def _describe_stable_policy(policy: StablePolicy, group_counts: IntArray) -> documents.StablePolicySummary:
