@@ -34,8 +34,11 @@ def test_directory_repository_permits_no_pruning_unless_it_is_trusted(tmp_path):
     with contextlib.closing(Archive(config.initial_archive_path)) as archive:
         state = archive.state
     bucket_state = replace(state, repository=replace(state.repository, url="s3://bucket/prefix"))
+    assert "retention_days" not in layout.get_replica_config_path(A).read_text()
+    assert not may_prune(config, bucket_state)  # listed-1 (0.8.0)
+    assert not may_prune(replace(config, trusts_directory_repository=True), state)
+    config = replace(config, retention_days=30)
     trusting_config = replace(config, trusts_directory_repository=True)
-    assert config.retention_days == 30
     assert may_prune(config, bucket_state) and may_prune(trusting_config, state)
     assert not may_prune(config, state)
     assert not may_prune(trusting_config, replace(state, repository=None))

@@ -8,7 +8,15 @@ import sqlite3
 import pytest
 from msgspec.structs import replace
 
-from fleetgrad.coordinator.entries import Device, Enrolment, Forecast, Quarantine, Revocation, Round
+from fleetgrad.coordinator.entries import (
+    Device,
+    Enrolment,
+    Forecast,
+    Quarantine,
+    Reconfiguration,
+    Revocation,
+    Round,
+)
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.population import find_agents_in_rounds
 from fleetgrad.coordinator.promotion import create_promotion, create_resumption
@@ -150,6 +158,16 @@ def test_retention_counts_days_of_rounds(log):
     log.commit_rounds(100)
     log.prune_archive(retention_days=50 * 30 / 86_400)
     assert 50 <= count_rows(log.archive, "rounds") < 50 + PARTITION_ROUND_COUNT
+
+
+@pytest.mark.parametrize("round_seconds", [3, 3600])
+def test_each_round_ages_by_its_own_length(log, round_seconds):
+    """storage-2 (0.8.0)."""
+    log.commit_rounds(100)
+    log.coordinator.commit(Reconfiguration(replace(log.archive.state.config, round_seconds=round_seconds)))
+    log.commit_rounds(3)
+    log.prune_archive(retention_days=(2 * round_seconds + 50 * 30) / 86_400)
+    assert 53 <= count_rows(log.archive, "rounds") < 53 + PARTITION_ROUND_COUNT
 
 
 def test_decisions_that_are_not_stale_outlast_any_pause(log):

@@ -18,7 +18,6 @@ from fleetgrad.bench.controllers.fleet import enrol_identities
 from fleetgrad.bench.soak_study.readers import READER_COUNT, run_readers
 from fleetgrad.bench.soak_study.rounds import ENROLLED_COUNT, RoundGenerator
 from fleetgrad.config.coordinator import CoordinatorConfig
-from fleetgrad.config.replica import DEFAULT_RETENTION_DAYS
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError, InputError
@@ -195,7 +194,7 @@ def run_soak_benchmark(
     seed: int = 0,
     enrolled: int = ENROLLED_COUNT,
     round_size: int = CoordinatorConfig().target_round_size,
-    retention_days: float = DEFAULT_RETENTION_DAYS,
+    retention_days: float = 30.0,
 ) -> dict[str, Any]:
     """Commit many versions with a week-long pause; report memory, disk, and restart and rejoin times.
 

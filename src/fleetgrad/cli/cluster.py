@@ -88,7 +88,7 @@ def initialize_cluster(
         int, typer.Option(min=100, max=50_000, help="etcd's. At least five round trips between replicas.")
     ] = DEFAULT_ELECTION_TIMEOUT_MS,
     retention_days: Annotated[
-        float, typer.Option(min=0, max=1e9, help="Replicas leave older rounds to the repository.")
+        float, typer.Option(min=0, help="Replicas leave older rounds to the repository alone.")
     ] = DEFAULT_RETENTION_DAYS,
     trusts_directory_repository: Annotated[
         bool, typer.Option("--trust-directory-repository", help="Do so even if it is a directory.")

@@ -3,6 +3,7 @@
 import contextlib
 import enum
 import ipaddress
+import math
 from pathlib import Path
 from typing import Annotated, Literal
 
@@ -15,7 +16,7 @@ REPLICA_COUNTS = (3, 5)
 """Of a new cluster. `cluster add` and `cluster remove` pass through the even counts."""
 MIN_REPLICA_COUNT, MAX_REPLICA_COUNT = 2, 5
 MAX_GATEWAY_WORKER_COUNT = 32
-DEFAULT_RETENTION_DAYS = 30.0
+DEFAULT_RETENTION_DAYS = math.inf
 DEFAULT_ELECTION_TIMEOUT_MS = 500
 WILDCARD_HOSTS = ("0.0.0.0", "::")
 INITIAL_ARCHIVE_NAME = "initial-archive-{cluster_id}.sqlite"
@@ -107,8 +108,10 @@ class ReplicaConfig(Section, frozen=True):
     """The longest election timeout of any etcd member: at least five round trips between replicas."""
     retained_entry_count: Annotated[int, msgspec.Meta(ge=1)] = 128
     """The number of entries that stay in etcd after a majority of archives have synced them."""
-    retention_days: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = DEFAULT_RETENTION_DAYS
-    """The archive keeps the rounds of this many days. Older ones are only in the repository."""
+    retention_days: Annotated[float, msgspec.Meta(ge=0)] = DEFAULT_RETENTION_DAYS
+    """The archive keeps the rounds of this many days. Older ones are only in the repository. It bounds the
+    archive, but is off because a version must survive with a majority of the replicas. Set it for a
+    replicated store if the archive would fill its disk (journal/decisions/retention-by-choice.md)."""
     trusts_directory_repository: bool = False
     """Lets a directory hold the only copy of old rounds. It bounds the archive, but is off because a
     directory may be on one disk. Set it for a replicated one (journal/decisions/bounded-archive.md)."""

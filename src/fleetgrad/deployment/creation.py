@@ -1,6 +1,7 @@
 """Writing the directories of a new cluster, and moving a replica to another host."""
 
 import contextlib
+import math
 import shutil
 import sqlite3
 import time
@@ -286,7 +287,8 @@ def write_configs(
             table["listen_host"] = select_listen_host(address.host)
         table = msgspec.to_builtins(convert_table(table, ReplicaConfig, str(path)))
         # An earlier release refuses keys that it does not know, and its clusters have no value for them.
-        write_file_durably(path, msgspec.toml.encode({k: v for k, v in table.items() if v not in ("", None)}))
+        table = {key: value for key, value in table.items() if value not in ("", None, math.inf)}
+        write_file_durably(path, msgspec.toml.encode(table))
     write_file_durably(
         layout.administrator_config_path, msgspec.toml.encode(AdministratorConfig(tuple(addresses)))
     )

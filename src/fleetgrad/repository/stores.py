@@ -5,7 +5,6 @@ import os
 import re
 import tempfile
 from collections.abc import Iterator
-from datetime import timedelta
 from pathlib import Path
 from typing import Protocol
 from urllib.parse import unquote
@@ -13,10 +12,10 @@ from urllib.parse import unquote
 from fleetgrad.durability import create_directory_durably, sync_path
 from fleetgrad.errors import InputError
 from fleetgrad.repository.errors import UnreachableRepositoryError
+from fleetgrad.repository.s3_store import S3_PREFIX, S3Store
 
 _SCHEME_PATTERN = re.compile(r"([A-Za-z][A-Za-z0-9+.-]*):/|(s3):", re.IGNORECASE)
 _S3_PATTERN = re.compile(r"//([A-Za-z0-9][\w.-]*)((?:/(?!\.\.?(?:/|$))[\w.=+-]+)*)/*", re.ASCII)
-_S3_PREFIX = "s3://"
 
 
 class Store(Protocol):
@@ -45,7 +44,7 @@ def is_url(text: str) -> bool:
 
 def is_directory_url(url: str) -> bool:
     """`url` is a result of `normalize_url`."""
-    return not url.startswith(_S3_PREFIX)
+    return not url.startswith(S3_PREFIX)
 
 
 def normalize_url(text: str) -> str:
@@ -66,7 +65,7 @@ def normalize_url(text: str) -> str:
             "the repository URL must be s3://BUCKET/PREFIX, of letters, digits and '._-=+'; pass the rest in "
             "AWS_ENDPOINT_URL, AWS_REGION, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY"
         )
-    return f"{_S3_PREFIX}{match[1]}{match[2]}"
+    return f"{S3_PREFIX}{match[1]}{match[2]}"
 
 
 def open_store(url: str) -> Store:
@@ -80,8 +79,7 @@ def _report_errors(url: str, *error_types: type[Exception]) -> Iterator[None]:
     try:
         yield
     except error_types as error:
-        cause = " ".join(str(error).partition("\n\nDebug source")[0].split())
-        raise UnreachableRepositoryError(f"repository={url} is unreachable: {cause}") from error
+        raise UnreachableRepositoryError(f"repository={url} is unreachable: {error}") from error
 
 
 class DirectoryStore:
@@ -129,52 +127,3 @@ class DirectoryStore:
             names = os.listdir(self._root / prefix)
             return [name for name in names if not name.startswith(".partial-") and name != "lost+found"]
         return []
-
-
-class S3Store:
-    """obstore reads the endpoint, the region and the credentials from the standard `AWS_*` variables."""
-
-    def __init__(self, url: str) -> None:
-        import obstore.exceptions
-        import obstore.store
-
-        self.url = url
-        self._error_types = (obstore.exceptions.BaseError, OSError, ValueError)
-        self._conflict_type = obstore.exceptions.AlreadyExistsError
-        bucket, _, prefix = url.removeprefix(_S3_PREFIX).partition("/")
-        with _report_errors(url, *self._error_types):
-            self._store = obstore.store.S3Store(
-                bucket,
-                prefix=prefix or None,
-                # Only an explicit http:// endpoint is plain text, and objects are encrypted.
-                client_options={"allow_http": True, "connect_timeout": "3s", "timeout": "30s"},
-                retry_config={"max_retries": 3, "retry_timeout": timedelta(seconds=10)},
-            )
-
-    def create_object(self, key: str, data: bytes) -> bool:
-        with _report_errors(self.url, *self._error_types), contextlib.suppress(self._conflict_type):
-            self._store.put(key, data, mode="create", use_multipart=False)
-            return True
-        if not self.has_object(key):  # status 409 means a concurrent write, which may yet fail
-            raise UnreachableRepositoryError(f"repository={self.url} has a write of {key} in progress")
-        return False
-
-    def read_object(self, key: str) -> bytes | None:
-        with _report_errors(self.url, *self._error_types), contextlib.suppress(FileNotFoundError):
-            return bytes(self._store.get(key).bytes())
-        return None
-
-    def has_object(self, key: str) -> bool:
-        with _report_errors(self.url, *self._error_types), contextlib.suppress(FileNotFoundError):
-            self._store.head(key)
-            return True
-        return False
-
-    def sync_object(self, key: str) -> None:
-        """S3 shows an object only once it is durable."""
-
-    def list_names(self, prefix: str) -> list[str]:
-        with _report_errors(self.url, *self._error_types):
-            result = self._store.list_with_delimiter(prefix or None)
-        paths = [*result["common_prefixes"], *(metadata["path"] for metadata in result["objects"])]
-        return [path.rpartition("/")[2] for path in paths if path]

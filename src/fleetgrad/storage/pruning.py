@@ -6,12 +6,13 @@ archive, `commit_snapshot` is one transaction, and `delete_pruned_rows` deletes 
 replaces. So an interruption at any point loses nothing.
 """
 
-from fleetgrad.coordinator.entries import decode_entry, hash_entry
+from fleetgrad.coordinator.entries import Genesis, Reconfiguration, decode_entry, hash_entry
 from fleetgrad.coordinator.population import read_forecast
 from fleetgrad.coordinator.state import State, apply_entry
 from fleetgrad.learning.referenced_versions import list_referenced_versions
 from fleetgrad.repository.snapshots import SnapshotWriter, store_policy
 from fleetgrad.storage import decision_store
+from fleetgrad.storage.admin_index import count_admin_entries
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.policy_store import get_checkpoint_version
 from fleetgrad.storage.repository_history import RepositoryHistory
@@ -30,6 +31,25 @@ _DELETED_PAGE_COUNT = 1024
 """Both bound a transaction, for which the next entry waits."""
 
 
+def _find_round_before(archive: Archive, seconds: float) -> float:
+    """Return the latest round since whose start the rounds have lasted `seconds` of fleet time, or below 0.
+
+    Each round counts with its own `round_seconds`, so no later setting or clock step changes its age.
+    """
+    end_round, admin_count = archive.state.round_index, count_admin_entries(archive.state)
+    for offset, record in enumerate(archive.entries.admin_index.iterate_records(archive.state)):
+        if record.has_body_type((Genesis, Reconfiguration)):
+            body = decode_entry(archive.entries.read_admin_entry(record)).body
+            assert isinstance(body, Genesis | Reconfiguration)
+            # The round that is open at a reconfiguration keeps its earlier length.
+            first_round = record.entry_index - (admin_count - offset) + isinstance(body, Reconfiguration)
+            round_count = max(end_round - first_round, 0)
+            if round_count * body.config.round_seconds >= seconds:
+                return end_round - seconds / body.config.round_seconds
+            end_round, seconds = end_round - round_count, seconds - round_count * body.config.round_seconds
+    return -1
+
+
 def find_expired_partitions(archive: Archive, retention_days: float) -> range:
     """Return the partitions that the next snapshot can replace.
 
@@ -37,8 +57,10 @@ def find_expired_partitions(archive: Archive, retention_days: float) -> range:
     the submissions that are not stale, and the last sealed partition, whose keys the used ranges may lack.
     """
     state, snapshot = archive.state, archive.partitions.read_snapshot()
-    round_count = retention_days * _SECONDS_PER_DAY / state.config.round_seconds
-    end_round = state.round_index - max(round_count, decision_store.PARTITION_ROUND_COUNT)
+    end_round = min(
+        _find_round_before(archive, retention_days * _SECONDS_PER_DAY),
+        state.round_index - decision_store.PARTITION_ROUND_COUNT,
+    )
     first_index = snapshot.partition_count if snapshot else 0
     end_index = archive.partitions.find_partition(
         lambda partition: partition.round_index > end_round or partition.version >= state.min_base_version

@@ -6,6 +6,7 @@ The repository is used only from a thread with its own connection to the archive
 import asyncio
 import contextlib
 import logging
+import math
 import random
 import sqlite3
 import time
@@ -46,7 +47,12 @@ logger = logging.getLogger(__name__)
 def may_prune(config: ReplicaConfig, state: State) -> bool:
     """A directory may be on one disk, which must not hold the only copy unless the operator chose that."""
     link = state.repository
-    if link is None or state.fence_reason or is_copied_cluster(config, link):
+    if (
+        link is None
+        or math.isinf(config.retention_days)
+        or state.fence_reason
+        or is_copied_cluster(config, link)
+    ):
         return False
     return config.trusts_directory_repository or not is_directory_url(link.url)
 

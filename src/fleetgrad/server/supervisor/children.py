@@ -97,4 +97,6 @@ class Services:
         if process.may_start:
             arguments = [*self._arguments[process.name], "--config", str(self._config_path)]
             command = build_module_command(*arguments)
-            process.start(command, {**_ENVIRONMENTS.get(process.name, {}), **os.environ})
+            # SQLite's statement journals then need only the disk whose free space the replica watches.
+            defaults = {"SQLITE_TMPDIR": str(self._config.data_path), **_ENVIRONMENTS.get(process.name, {})}
+            process.start(command, {**defaults, **os.environ})
