@@ -20,8 +20,8 @@ from fleetgrad.server.admin import api
 from fleetgrad.server.admin.monitoring.events import EventHistory
 from fleetgrad.server.admin.monitoring.round_statistics import RoundStatistics
 from fleetgrad.server.admin.queries.device_queries import list_outcomes
-from fleetgrad.server.admin.queries.device_requests import search_devices
 from fleetgrad.server.admin.queries.log_queries import answer_log_query
+from fleetgrad.server.admin.queries.selection import search_table
 from fleetgrad.server.admin.queries.suspects import list_suspects
 from fleetgrad.server.devices import queries
 from fleetgrad.server.devices.records import RECORD
@@ -89,8 +89,8 @@ def main(directory, device_count=10_000_000):
         for _ in range(3):
             time_query("summary", lambda: summarize_rollout(archive, view))
         census = create_label_census(view, summarize_rollout(archive, view))
-        query = api.ListDevices({"region": "none"}, False, 0, 100)
-        time_query("label without a match", lambda: search_devices(query, archive, view))
+        query = api.SelectDevices({"region": "none"}, False, 0, 100)
+        time_query("label without a match", lambda: search_table(query, view.permissions))
         reports = {}, queries.list_absent_indexes(view), queries.list_online_indexes(view)
     time_query("first statistics", lambda: RoundStatistics().update_snapshot(archive, census))
     time_query("first events", lambda: EventHistory().update_events(archive))

@@ -70,19 +70,19 @@ def test_title_is_not_a_device(read_devices, title, text):
 
 
 def test_selection_with_an_enrolled_name_above_the_header_is_refused(tmp_path):
-    client = SimpleNamespace(find_devices=lambda names: {name: name for name in names if "-" in name})
+    client = SimpleNamespace(find_devices=lambda names, **_: {name: name for name in names if "-" in name})
     (path := tmp_path / "stolen.csv").write_text("Stolen\nname\nwest-1\n")
-    assert _select_devices(client, None, None, path) == ["west-1"]
+    assert next(_select_devices(client, None, None, path)) == ["west-1"]
     path.write_text("Stolen\neast-1\nname\nwest-1\n")
     with pytest.raises(InputError, match="line 2: 'east-1' looks like a data row above the header"):
-        _select_devices(client, None, None, path)
+        next(_select_devices(client, None, None, path))
 
 
 @pytest.mark.parametrize(("header", "on", "off"), [("revoke", "yes", "no"), ("status", "stolen", "active")])
 def test_selection_with_a_column_that_selects_rows_is_refused(tmp_path, header, on, off):
-    client = SimpleNamespace(find_devices=lambda names: {name: name for name in names})
+    client = SimpleNamespace(find_devices=lambda names, **_: {name: name for name in names})
     (path := tmp_path / "stolen.csv").write_text(f"name,{header}\nwest-1,{on}\n")
-    assert _select_devices(client, None, None, path) == ["west-1"]
+    assert next(_select_devices(client, None, None, path)) == ["west-1"]
     path.write_text(f"name,{header}\nwest-1,{on}\nwest-2,{off}\n")
     with pytest.raises(InputError, match=f"column {header} may switch rows off"):
-        _select_devices(client, None, None, path)
+        next(_select_devices(client, None, None, path))

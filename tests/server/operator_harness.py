@@ -1,5 +1,6 @@
 """The operator's real commands and client, on a cluster that is one archive in this process."""
 
+import asyncio
 import contextlib
 import os
 import shutil
@@ -25,15 +26,22 @@ from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.changes.writes import plan_write
 from fleetgrad.server.admin.client.transport import AdminTransport
-from fleetgrad.server.admin.queries.device_queries import query_devices
+from fleetgrad.server.admin.queries.device_requests import answer_device_request
 from fleetgrad.server.admin.queries.log_queries import answer_log_query
-from fleetgrad.server.devices.queries import has_labelled_device
 from fleetgrad.server.devices.summary import summarize_rollout
 from fleetgrad.server.devices.table import DeviceTable
 from fleetgrad.server.repository_setup import describe_deployment
 from fleetgrad.server.tls import SERVER_KEY_FILE, load_server_private_key
 from fleetgrad.storage.archive import Archive
 from tests.server.harness import JOB, run_command
+
+
+class _UnavailableTable:
+    async def search_labels(self, search):
+        raise api.UnavailableError("the device table is catching up with the log")
+
+    async def run_query(self, query, waits_for_peers=True):
+        return await self.search_labels(query)
 
 
 class ArchiveCluster:
@@ -95,11 +103,12 @@ class ArchiveCluster:
             return SimpleNamespace(replicas=replicas, job_index=state.job_index, head_index=state.head_index)
         if isinstance(request, api.SummarizeRollout):
             return self._query_table(lambda view: summarize_rollout(self.archive, view))
-        if isinstance(request, api.HasLabelledDevice):
-            return self._query_table(lambda view: has_labelled_device(view.permissions, request.labels))
-        return (answer_log_query if isinstance(request, api.LogQuery) else query_devices)(
-            self.archive, request
-        )
+        if isinstance(request, api.LogQuery):
+            return answer_log_query(self.archive, request)
+        return asyncio.run(answer_device_request(self, _UnavailableTable(), request))
+
+    async def run_query(self, query, *arguments):
+        return query(self.archive, *arguments)
 
     def _query_table(self, query):
         """The cluster has no gateway, so its device table follows from the log alone."""
@@ -158,7 +167,7 @@ class ArchiveCluster:
 
     def read_state(self):
         """Return every device by name, and the exclusions."""
-        devices = self.answer_request(api.ListDevices({}, False, 0, api.MAX_PAGE_SIZE))
+        devices = self.answer_request(api.SelectDevices({}, False, 0, api.MAX_PAGE_SIZE)).devices
         exclusions = [share.labels for share in self.archive.state.rollout.label_shares if not share.fraction]
         return {d.name: msgspec.structs.replace(d, agent_index=0) for d in devices}, sorted(
             map(str, exclusions)

@@ -176,7 +176,10 @@ def test_enrolment_above_the_entry_limit_and_revocation_by_label(run, admin):
     assert result == {"revoked_count": 5999, "already_revoked_count": 1}
     listed = run("agents", "list", "--label", f"x={'x' * 50}", "--limit", 20_000)
     assert [device["is_revoked"] for device in listed] == [False, True] * 6000
-    assert run("training", "audit")[0]["details"] == "bulk-3, bulk-5, bulk-7 and 5996 more; recall"
+    assert [entry["details"] for entry in run("training", "audit")[:2]] == [
+        "bulk-2001, bulk-2003, bulk-2005 and 4997 more; recall",
+        "bulk-3, bulk-5, bulk-7 and 996 more; recall",
+    ]
 
 
 def test_submission_can_be_traced_from_its_version_and_its_device(run, admin):

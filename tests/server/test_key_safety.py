@@ -54,9 +54,9 @@ def test_concurrent_enrolments_leave_only_files_with_the_enrolled_keys(directory
     class RacingClient(AdminClient):
         has_waited = False
 
-        def find_devices(self, names):
+        def find_devices(self, names, **options):
             """Both runs read before either writes."""
-            records = super().find_devices(names)
+            records = super().find_devices(names, **options)
             if not self.has_waited:
                 self.has_waited = True
                 barrier.wait()

@@ -16,8 +16,9 @@ from fleetgrad.protocol.messages import Fetch, OutcomeCode, Submission
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.changes.writes import plan_write
 from fleetgrad.server.admin.monitoring.round_statistics import RoundStatistics
-from fleetgrad.server.admin.queries.device_queries import list_outcomes, query_devices
+from fleetgrad.server.admin.queries.device_queries import list_outcomes
 from fleetgrad.server.admin.queries.log_queries import answer_log_query
+from fleetgrad.server.admin.queries.selection import select_devices
 from fleetgrad.server.admin.queries.suspect_scores import SUSPECT_SCORE, score_devices
 from fleetgrad.server.admin.queries.suspects import list_suspects
 from fleetgrad.server.devices.queries import ReportedFault
@@ -304,7 +305,7 @@ def test_quarantine_refuses_pending_submissions_until_its_release(tmp_path):
     agents = list_suspects(coordinator.archive, api.ListSuspects(3), {}).agents
     assert [(a.submission_count, a.refused_count) for a in agents if a.name == "device-0"] == [(1, 0)]
     reopened = Archive(tmp_path / "archive.sqlite", read_only=True)
-    [device] = query_devices(reopened, api.ListDevices({}, False, 0, 10, quarantined_only=True))
+    [device] = select_devices(reopened, api.SelectDevices({}, False, 0, 10, quarantined_only=True)).devices
     assert (device.name, device.is_quarantined) == ("device-1", True)
     audit = answer_log_query(reopened, api.ListAdminEntries(None, 2))
     assert [(e.action, e.details) for e in audit] == [

@@ -14,8 +14,9 @@ from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.monitoring.returns import sample_versions
-from fleetgrad.server.admin.queries.device_queries import count_devices, list_outcomes, query_devices
+from fleetgrad.server.admin.queries.device_queries import count_devices, list_outcomes
 from fleetgrad.server.admin.queries.log_queries import answer_log_query
+from fleetgrad.server.admin.queries.selection import select_devices
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage.archive import Archive, DamagedArchiveError, open_replica_archive
 from fleetgrad.storage.archive_database import get_damage_report_path
@@ -69,7 +70,7 @@ def list_reads(archive):
     agents, versions = range(1, len(names) + 1), range(archive.state.version + 2)
     keys = [(agent, sequence) for agent in agents for sequence in range(24)]
     log_queries = [api.ListVersions(None, 100), api.ListAdminEntries(None, 100), api.ReadEntries(1, 100)]
-    device_queries = [api.ListDevices({}, revoked_only, 0, 100) for revoked_only in (False, True)]
+    device_queries = [api.SelectDevices({}, revoked_only, 0, 100) for revoked_only in (False, True)]
     return [
         lambda a: a.state,
         lambda a: list(a.iterate_rounds(0)),
@@ -86,7 +87,7 @@ def list_reads(archive):
         count_devices,
         sample_versions,
         *(lambda a, query=query: answer_log_query(a, query) for query in log_queries),
-        *(lambda a, query=query: query_devices(a, query) for query in device_queries),
+        *(lambda a, query=query: select_devices(a, query) for query in device_queries),
     ]
 
 

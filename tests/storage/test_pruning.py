@@ -87,7 +87,7 @@ def list_answers(archive, keys):
         list(map(archive.entries.find_version_at, range(state.head_index + 1))),
         [archive.entries.find_latest_version_entry(version).index for version in range(state.version + 1)],
         [answer_log_query(archive, query) for query in [*queries, *map(api.GetVersion, versions[::5])]],
-        archive.agents.list_agents({}, False, 0, 99),
+        archive.agents.find_agents("agent_index", list(range(100))),
         (archive.list_quarantined(), archive.find_rollback_version()),
         archive.find_decided_keys(keys),
         [list(archive.iterate_used_ranges(index))[:1] for index in range(1, 6)],

@@ -66,7 +66,7 @@ def _load_devices(config: ReplicaConfig, device_count: int) -> list[BenchmarkDev
         contextlib.closing(Archive(config.archive_path, read_only=True)) as archive,
         contextlib.closing(KeyTable(config.session_keys_path, load_server_private_key(config))) as table,
     ):
-        records = archive.agents.list_agents({}, False, 0, device_count)
+        records = archive.agents.find_agents("agent_index", list(range(1, device_count + 1))).values()
         return [BenchmarkDevice(r.agent_index, compute_agent_id(r.name), table.get_keys(r)) for r in records]
 
 

@@ -4,15 +4,14 @@ import contextlib
 import functools
 import inspect
 import sys
-import unicodedata
 from collections.abc import Callable, Iterator
 from pathlib import Path
 from typing import Annotated, Any
 
 import typer
 
+from fleetgrad.config.labels import normalize_label
 from fleetgrad.config.replica import ReplicaEndpoints
-from fleetgrad.config.tables import normalize_name
 from fleetgrad.deployment.addresses import plan_addresses, split_hosts
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin_client import AdminClient
@@ -103,11 +102,9 @@ def parse_assignments(texts: list[str] | None) -> dict[str, str]:
     return assignments
 
 
-def parse_labels(texts: list[str] | None, client: AdminClient) -> dict[str, str]:
-    """Normalize each label as `agents enrol` does, unless a device has exactly that label."""
+def parse_labels(texts: list[str] | None) -> dict[str, str]:
+    """Normalize each label as `agents enrol` does."""
     labels: dict[str, str] = {}
-    for key, value in parse_assignments(texts).items():
-        label, normalized_label = (key, value), (normalize_name(key), unicodedata.normalize("NFC", value))
-        is_exact = label == normalized_label or client.has_labelled_device({key: value})
-        _add_assignment(labels, *(label if is_exact else normalized_label))
+    for label in parse_assignments(texts).items():
+        _add_assignment(labels, *normalize_label(label))
     return labels

@@ -2,7 +2,8 @@
 
 import gc
 from collections import Counter
-from itertools import islice
+from collections.abc import Iterator
+from itertools import chain, islice
 from pathlib import Path
 from typing import Annotated
 
@@ -100,7 +101,7 @@ def list_devices(
     """List devices in order of enrolment. --json adds their keys."""
     page_size = min(limit + 1, MAX_PAGE_SIZE)
     client = AdminClient(directory)
-    devices = client.iterate_devices(parse_labels(label, client), revoked, page_size, quarantined)
+    devices = client.iterate_devices(parse_labels(label), revoked, page_size, quarantined)
     page = list(islice(devices, limit))
     rows = [
         {"name": d.name, "is_revoked": d.is_revoked, "is_quarantined": d.is_quarantined, "labels": d.labels}
@@ -155,21 +156,24 @@ def list_suspects(
 
 def _select_devices(
     client: AdminClient, names: list[str] | None, label: list[str] | None, file: Path | None
-) -> list[DeviceRecord]:
+) -> Iterator[list[DeviceRecord]]:
+    """Yield batches, so that the command takes effect before a label's search has ended."""
     if sum(map(bool, (names, label, file))) != 1:
         raise InputError("select devices in exactly one way: by names, by --label or by --file")
     if label:
-        devices = {device.name: device for device in client.iterate_devices(parse_labels(label, client))}
+        batches = filter(None, client.iterate_selection(parse_labels(label)))
     else:
         if table := file and read_device_table(client, file):
             refuse_switch_columns(table, is_selection=True)
         names = table.columns["name"] if table else names or []
-        devices = client.find_devices(names)
+        devices = client.find_devices(names, includes_reports=False)
         if unknown_names := set(names).difference(devices):
             raise InputError(f"name={min(unknown_names)!r} is not enrolled; nothing was changed")
-    if not devices:
+        batches = filter(None, [list(devices.values())])
+    if not (first_batch := next(batches, None)):
         raise InputError(f"no device matches {label or file}")
-    return list(devices.values())
+    yield first_batch
+    yield from batches
 
 
 @application.command("quarantine")
@@ -183,12 +187,11 @@ def quarantine_devices(
 ) -> None:
     """Refuse the submissions of devices until they are released. They still get every policy."""
     with confirm_changes(directory) as client:
-        devices = _select_devices(client, names, label, file)
-        client.set_quarantine([device.name for device in devices], is_release=False, reason=reason)
-        old_count = sum(device.is_quarantined for device in devices)
-        print_result(
-            {"quarantined_count": len(devices) - old_count, "already_quarantined_count": old_count}, as_json
-        )
+        counts = Counter[bool]()
+        for devices in _select_devices(client, names, label, file):
+            client.set_quarantine([device.name for device in devices], is_release=False, reason=reason)
+            counts.update(device.is_quarantined for device in devices)
+        print_result({"quarantined_count": counts[False], "already_quarantined_count": counts[True]}, as_json)
 
 
 @application.command("release")
@@ -202,7 +205,8 @@ def release_devices(
 ) -> None:
     """End the quarantine of devices. A revoked device stays revoked."""
     with confirm_changes(directory) as client:
-        read_index, devices = client.get_read_index(), _select_devices(client, names, label, file)
+        read_index = client.get_read_index()
+        devices = list(chain.from_iterable(_select_devices(client, names, label, file)))
         # Every device is named, so that repeating an interrupted command confirms its change.
         client.set_quarantine(
             [d.name for d in devices], is_release=True, reason=reason, read_index=read_index
@@ -223,10 +227,11 @@ def revoke_devices(
 ) -> None:
     """Revoke devices permanently. Their pending submissions are never applied."""
     with confirm_changes(directory) as client:
-        devices = _select_devices(client, names, label, file)
-        client.revoke_devices([device.name for device in devices], reason)
-        old_count = sum(device.is_revoked for device in devices)
-        print_result({"revoked_count": len(devices) - old_count, "already_revoked_count": old_count}, as_json)
+        counts = Counter[bool]()
+        for devices in _select_devices(client, names, label, file):
+            client.revoke_devices([device.name for device in devices], reason)
+            counts.update(device.is_revoked for device in devices)
+        print_result({"revoked_count": counts[False], "already_revoked_count": counts[True]}, as_json)
 
 
 @application.command("rotate-key")

@@ -1,5 +1,6 @@
 """`fleetgrad rollout`: choose which devices act on the policy."""
 
+import time
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
@@ -21,10 +22,10 @@ from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.cli.rollout_report import CommittedRollout, add_report_command
 from fleetgrad.cli.stop_wait import TimeoutOption, WaitingCommand, WaitOption, wait_for_stop
 from fleetgrad.coordinator.job import Job
-from fleetgrad.coordinator.rollout import format_labels
 from fleetgrad.envs.buildings.calendar import Calendar
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.reports.rollout.calendars import CommittedCalendar
+from fleetgrad.server.admin.client.label_shares import set_label_share
 from fleetgrad.server.admin.documents import UNREPORTED_RELEASE, DeviceCounts, RolloutSummary
 from fleetgrad.server.admin.rollout import list_canary_arms, read_device_arms, read_promotions
 from fleetgrad.server.admin_client import AdminClient
@@ -34,6 +35,10 @@ _MAX_COUNTED_DEVICE_COUNT = 1_000_000
 """`set` must return within 2 s, so it leaves the counts of a larger fleet to `show`."""
 
 application = create_application("Choose which devices act on the policy, and measure the savings.")
+
+
+def _print_warning(text: str) -> None:
+    typer.echo(f"warning: {text}", err=True)
 
 
 def _create_row(counts: DeviceCounts, **fields: Any) -> dict[str, Any]:
@@ -84,15 +89,16 @@ def set_rollout(
 ) -> None:
     """Commit the share of devices that acts on the policy. The others are the control group."""
     with confirm_changes(directory) as client:
-        read_index, labels = client.get_read_index(), parse_labels(label, client)
-        if labels and not client.has_labelled_device(labels):
-            raise InputError(f"no device has the labels {format_labels(labels)}")
-        result = client.set_rollout(
-            fraction, labels, keeps_label_shares, reason, ramp_seconds=ramp_seconds, read_index=read_index
+        spellings = set_label_share(
+            client, fraction, parse_labels(label), keeps_label_shares, reason, ramp_seconds, _print_warning
         )
-        document: dict[str, Any] = {"entry_index": result.head_index}
+        document: dict[str, Any] = {"entry_index": max(spellings)}
         if wait_share is not None:
-            summary = wait_for_stop(client, wait_share, timeout_seconds, result.head_index, labels)
+            start_time, remaining_seconds = time.monotonic(), timeout_seconds
+            for entry_index, labels in spellings.items():
+                summary = wait_for_stop(client, wait_share, remaining_seconds, entry_index, labels)
+                if timeout_seconds:
+                    remaining_seconds = max(round(start_time + timeout_seconds - time.monotonic()), 0)
             document |= _describe_rollout(summary, as_json)
         else:
             try:

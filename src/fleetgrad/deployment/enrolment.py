@@ -6,6 +6,7 @@ import re
 import unicodedata
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from itertools import chain, compress, pairwise
 from pathlib import Path
 from typing import NamedTuple
@@ -129,7 +130,7 @@ def _read_rows(table: Table) -> dict[str, tuple[int, Device]]:
 
 def _refuse_enrolled_titles(client: AdminClient, table: Table) -> None:
     if title_names := [row["name"] for row in table.title_rows.values() if row["name"]]:
-        records = client.find_devices(title_names)
+        records = client.find_devices(title_names, includes_reports=False)
         table.refuse_rows_above_header(lambda row: row["name"] in records)
 
 
@@ -156,7 +157,8 @@ def _find_records(
 ) -> Iterator[tuple[Table, dict[str, DeviceRecord]]]:
     """A replica looks up each table's names while the next table is read."""
     with ThreadPoolExecutor(1) as executor:
-        lookups = ((table, executor.submit(client.find_devices, table.columns["name"])) for table in tables)
+        find_devices = partial(client.find_devices, includes_reports=False)
+        lookups = ((table, executor.submit(find_devices, table.columns["name"])) for table in tables)
         for lookup, _ in pairwise(chain(lookups, [None])):
             assert lookup is not None
             yield lookup[0], lookup[1].result()

@@ -48,10 +48,12 @@ from fleetgrad.server.admin.client.enrolment import (
 from fleetgrad.server.admin.client.job_upload import upload_job
 from fleetgrad.server.admin.client.transport import AdminTransport, UnknownRequestError
 from fleetgrad.server.admin.documents import DeviceRecord, WriteResult
+from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 __all__ = ["AccessDeniedError", "AdminClient", "ClusterJob", "CommittedPolicy", "UnavailableError"]
 
-_MAX_CONCURRENT_WRITE_COUNT = 32
+_FIRST_STOP_PAGE_SIZE = 1000
+"""A small first page lets a mass revocation begin early."""
 _OPTIONAL_LINK = cast(type[RepositoryLink | None], RepositoryLink | None)
 
 Parameters = ParamSpec("Parameters")
@@ -146,7 +148,7 @@ class AdminClient:
 
     @_confirm_write
     def revoke_operator(self, name: str, reason: str = "") -> WriteResult:
-        return self.send_request(api.RevokeOperator(self.create_write_id(), name, reason), WriteResult)
+        return self.send_request(api.RevokeOperator(self._create_stop_id(), name, reason), WriteResult)
 
     def fetch_replicas(self) -> list[ReplicaEndpoints]:
         """Return the current members. This client's file may be older, but has the address after a move."""
@@ -171,7 +173,7 @@ class AdminClient:
         start_unix_time, index = time.time(), self.get_head_index()
         end_unix_time = int(time.time())
         if start_unix_time <= end_unix_time:
-            for entry in self.list_admin_entries(_MAX_CONCURRENT_WRITE_COUNT, index):
+            for entry in self.list_admin_entries(api.MAX_LOOKUP_ENTRY_COUNT, index):
                 if (
                     start_unix_time
                     <= datetime.datetime.fromisoformat(entry.time).timestamp()
@@ -182,6 +184,10 @@ class AdminClient:
 
     def create_write_id(self, after_index: int | None = None) -> api.WriteId:
         return api.WriteId(os.urandom(COMMIT_ID_SIZE), after_index or self.get_read_index())
+
+    def _create_stop_id(self) -> api.WriteId:
+        """No concurrent entry refuses a stop, so it needs no `get_read_index`."""
+        return self.create_write_id(self.get_head_index())
 
     def read_entry(self, index: int) -> Entry:
         return decode_entry(next(self.iterate_entry_pages(index, index))[0])
@@ -302,12 +308,15 @@ class AdminClient:
         ramp_seconds: float = 0.0,
         read_index: int | None = None,
     ) -> WriteResult:
-        """Set the share of the devices with all of `labels` that acts, at once or over `ramp_seconds`."""
+        """Set the share of the devices with all of `labels` that acts, at once or over `ramp_seconds`.
+
+        `labels` are exact. `client.label_shares.set_label_share` covers all of their spellings.
+        """
         if not 0 <= ramp_seconds <= MAX_RAMP_SECONDS:
             raise InputError(f"ramp_seconds={ramp_seconds} is not from 0 to {MAX_RAMP_SECONDS}")
         if not 0 <= fraction <= 1:
             raise InputError(f"fraction={fraction} is not from 0 to 1; 5% is 0.05")
-        write_id = self.create_write_id(read_index)
+        write_id = self.create_write_id(read_index) if fraction or read_index else self._create_stop_id()
         request = api.SetRollout(
             write_id, fraction, dict(labels), keeps_label_shares, reason, ramp_seconds or None
         )
@@ -350,27 +359,64 @@ class AdminClient:
 
     def list_versions(self, max_count: int, max_version: int | None = None) -> list[documents.VersionSummary]:
         """Return the newest versions up to `max_version`, newest first."""
-        return self.send_request(api.ListVersions(max_version, max_count), list[documents.VersionSummary])
+        versions: list[documents.VersionSummary] = []
+        while True:
+            request = api.ListVersions(max_version, max_count - len(versions))
+            versions += self.send_request(request, list[documents.VersionSummary])
+            if len(versions) == max_count or not versions[-1].version:
+                return versions
+            max_version = versions[-1].version - 1
 
     def get_version(self, version: int | None = None) -> documents.VersionDetails:
         return self.send_request(api.GetVersion(version), documents.VersionDetails)
 
     def list_admin_entries(self, max_count: int, max_index: int | None = None) -> list[documents.AdminEntry]:
         """Return the newest entries up to `max_index` that are not rounds, newest first."""
-        return self.send_request(api.ListAdminEntries(max_index, max_count), list[documents.AdminEntry])
+        entries: list[documents.AdminEntry] = []
+        while True:
+            request = api.ListAdminEntries(max_index, max_count - len(entries))
+            entries += (page := self.send_request(request, list[documents.AdminEntry]))
+            if len(entries) == max_count or not page or page[-1].index == GENESIS_INDEX:
+                return entries
+            max_index = page[-1].index - 1
 
-    def find_devices(self, names: Iterable[str]) -> dict[str, DeviceRecord]:
-        """Return those of `names` that are enrolled."""
-        return {
-            record.name: record
-            for batch in split_into_requests(names)
-            for record in self.send_request(api.FindDevices(batch), list[DeviceRecord])
-        }
+    def find_devices(self, names: Iterable[str], includes_reports: bool = True) -> dict[str, DeviceRecord]:
+        """Return those of `names` that are enrolled. Only their reports need the device table."""
+
+        def find_batch(batch: list[str]) -> list[DeviceRecord]:
+            if not includes_reports:
+                with contextlib.suppress(UnknownRequestError):  # release 0.8.0 lacks it
+                    return self.send_request(api.LookUpDevices(batch), list[DeviceRecord])
+            return self.send_request(api.FindDevices(batch), list[DeviceRecord])
+
+        return {record.name: record for batch in split_into_requests(names) for record in find_batch(batch)}
 
     def get_device(self, name: str) -> DeviceRecord:
         for record in self.find_devices([name]).values():
             return record
         raise InputError(f"name={name!r} is not enrolled")
+
+    def _iterate_device_pages(self, request: api.SelectDevices) -> Iterator[documents.DevicePage]:
+        while True:
+            yield (page := self.send_request(request, documents.DevicePage))
+            if page.next_agent_index is None:
+                return
+            request.after_agent_index = page.next_agent_index
+            if page.devices:
+                request.waits_for_peers = False
+                request.max_count = api.MAX_PAGE_SIZE if request.defers_verification else request.max_count
+
+    def iterate_selection(self, labels: Mapping[str, str]) -> Iterator[list[DeviceRecord]]:
+        """Yield the result of `iterate_devices` without reports, in batches of which the first is early."""
+        request = api.SelectDevices(dict(labels), False, 0, _FIRST_STOP_PAGE_SIZE, defers_verification=True)
+        selected_indexes, is_verified = set[int](), True
+        for page in self._iterate_device_pages(request):
+            selected_indexes.update(device.agent_index for device in page.devices)
+            is_verified &= page.is_verified
+            yield page.devices
+        request = api.SelectDevices(dict(labels), False, 0, api.MAX_PAGE_SIZE)
+        for page in () if is_verified else self._iterate_device_pages(request):
+            yield [device for device in page.devices if device.agent_index not in selected_indexes]
 
     def iterate_devices(
         self,
@@ -379,15 +425,18 @@ class AdminClient:
         page_size: int = api.MAX_PAGE_SIZE,
         quarantined_only: bool = False,
     ) -> Iterator[DeviceRecord]:
-        """Yield the devices that have all of `labels`, in order of enrolment."""
-        agent_index = 0
-        while True:
-            request = api.ListDevices(dict(labels), revoked_only, agent_index, page_size, quarantined_only)
-            page = self.send_request(request, list[DeviceRecord])
-            yield from page
-            if len(page) < page_size:
-                return
-            agent_index = page[-1].agent_index
+        """Yield the devices that have all of `labels`, in any letter case, in order of enrolment."""
+        request = api.SelectDevices(
+            dict(labels),
+            revoked_only,
+            0,
+            page_size,
+            quarantined_only,
+            includes_reports=True,
+            waits_for_peers=True,
+        )
+        for page in self._iterate_device_pages(request):
+            yield from page.devices
 
     def summarize_rollout(
         self, timeout_seconds: float | None = None, max_device_count: int | None = None
@@ -396,11 +445,15 @@ class AdminClient:
             api.SummarizeRollout(max_device_count), documents.RolloutSummary, timeout_seconds
         )
 
-    def has_labelled_device(self, labels: Mapping[str, str]) -> bool:
-        """The archive's search is slower, but needs neither the device table nor release 0.8.0."""
-        with contextlib.suppress(UnavailableError, InputError):
-            return self.send_request(api.HasLabelledDevice(dict(labels)), bool, timeout_seconds=0)
-        return any(self.iterate_devices(labels, page_size=1))
+    def iterate_label_spellings(self, labels: Mapping[str, str]) -> Iterator[dict[str, str]]:
+        """Yield each spelling of `labels` that a device has, at least once. See `config.labels`."""
+        after_index: int | None = 0
+        while after_index is not None:
+            page = self.send_request(
+                api.ListLabelSpellings(dict(labels), after_index), documents.SpellingPage
+            )
+            yield from page.spellings
+            after_index = page.next_agent_index
 
     def iterate_rollout_devices(self, is_unstopped: bool = False) -> Iterator[DeviceRecord]:
         """Yield the devices in the rollout, or those that may act outside it, in order of enrolment."""
@@ -463,7 +516,7 @@ class AdminClient:
         """Revoke devices permanently, with their pending submissions. Return how many are newly revoked."""
         revoked_count = 0
         for batch in split_into_requests(names):
-            request = api.RevokeDevices(self.create_write_id(), batch, reason)
+            request = api.RevokeDevices(self._create_stop_id(), batch, reason)
             revoked_count += self.send_request(request, WriteResult).device_count
         return revoked_count
 
@@ -472,16 +525,17 @@ class AdminClient:
         self, names: Iterable[str], is_release: bool, reason: str = "", *, read_index: int | None = None
     ) -> None:
         """Keep the devices' submissions out of every later version, or with `is_release` admit them again."""
-        read_index = read_index or self.get_read_index()
+        read_index = (read_index or self.get_read_index()) if is_release else None
         for batch in split_into_requests(names):
-            request = api.SetQuarantine(self.create_write_id(read_index), batch, is_release, reason)
+            write_id = self.create_write_id(read_index) if is_release else self._create_stop_id()
+            request = api.SetQuarantine(write_id, batch, is_release, reason)
             self.send_request(request, WriteResult)
 
     @_confirm_write
     def pause_training(self, reason: str) -> WriteResult:
         if not reason.strip():
             raise InputError(f"reason={reason!r} is empty")
-        return self.send_request(api.SetPause(self.create_write_id(), reason), WriteResult)
+        return self.send_request(api.SetPause(self._create_stop_id(), reason), WriteResult)
 
     @_confirm_write
     def resume_training(self) -> WriteResult:

@@ -1,6 +1,12 @@
-"""The enrolled devices of an archive. Every read is verified against `agent_checksums` and `revocations`."""
+"""The enrolled devices of an archive. Every read is verified against `agent_checksums` and `revocations`.
 
+A read returns its rows as one JSON text, and Python computes the checksums afterwards. Each row or callback
+of SQLite would wait for the GIL, which takes milliseconds beside a busy thread.
+"""
+
+import operator
 import sqlite3
+import zlib
 from collections.abc import Collection, Sequence
 from itertools import chain
 from typing import Literal
@@ -13,24 +19,17 @@ from fleetgrad.coordinator.committed import AgentRecord
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.storage.archive_database import ArchiveDatabase, encode_json
-from fleetgrad.storage.archive_schema import AGENT_CHECKSUM, compute_agent_checksum
+from fleetgrad.storage.archive_schema import AGENT_CHECKSUM, AGENT_CHECKSUM_TEXT, compute_agent_checksum
+from fleetgrad.storage.label_search import join_conditions, match_agent, match_json_member
 
 _LABEL_ENCODER = msgspec.json.Encoder(order="sorted")
 _ROWS_PER_STATEMENT = 200
-_COLUMNS = "agents.agent_index, name, public_key, labels_json, is_revoked"
-_IS_INTACT = (
-    f"CASE WHEN name IS NOT NULL THEN checksum IS {AGENT_CHECKSUM} AND copy.agent_id IS agents.agent_id "
-    "AND copy.agent_index IS agents.agent_index AND is_revoked IS (agents.agent_index IN revocations) END"
+_VERIFIED_ROWS_PER_STATEMENT = 10_000
+_AGREES_WITH_COPY = (
+    "copy.agent_id IS agents.agent_id AND copy.agent_index IS agents.agent_index "
+    "AND is_revoked IS (agents.agent_index IN revocations)"
 )
-# The substring test is much faster than parsing, but also matches the end of a key that contains a quote.
-_HAS_LABEL = (
-    " AND CASE WHEN instr(labels_json, ?) "
-    "THEN EXISTS (SELECT 1 FROM json_each(labels_json) WHERE key = ? AND value = ?) END"
-)
-
-
-def _create_record(index: int, name: str, public_key: bytes, labels_json: str, revoked: int) -> AgentRecord:
-    return AgentRecord(index, name, public_key, labels_json, bool(revoked))
+_ROW_DECODER = msgspec.json.Decoder(list[tuple[int, int, int, str, str, str, int, int, Literal[1]]])
 
 
 class AgentStore:
@@ -115,17 +114,25 @@ class AgentStore:
         self, column: Literal["agent_id", "agent_index"], values: Sequence[int]
     ) -> dict[int, AgentRecord]:
         """Return the enrolled devices whose `column` is one of `values`, by that value."""
-        rows = self._database.fetch_rows(
-            f"SELECT value, {_IS_INTACT}, {_COLUMNS} FROM json_each(?) "
+        [(text,)] = self._database.fetch_rows(
+            "SELECT json_group_array(json_array(value, agents.agent_index, agents.agent_id, name, "
+            f"hex(public_key), labels_json, is_revoked, checksum, {_AGREES_WITH_COPY})) FROM json_each(?) "
             f"LEFT JOIN agents ON agents.{column} = value "
             f"LEFT JOIN agent_checksums AS copy ON copy.{column} = value "
             "WHERE coalesce(agents.agent_index, copy.agent_index) IS NOT NULL",
             encode_json(values),
         )
-        for value, is_intact, *_ in rows:
-            if not is_intact:
+        try:
+            rows = _ROW_DECODER.decode(text)
+        except msgspec.DecodeError as error:
+            raise self._database.report_damage(f"table=agents fails its checksum: {error}") from error
+        records = {}
+        for value, index, agent_id, name, key_text, labels_json, is_revoked, checksum, _ in rows:
+            public_key, quoted_name = bytes.fromhex(key_text), name.partition("\0")[0]
+            if checksum != compute_agent_checksum(index, agent_id, quoted_name, public_key, labels_json):
                 raise self._database.report_damage(f"table=agents fails its checksum at {column}={value}")
-        return {row[0]: _create_record(*row[2:]) for row in rows}
+            records[value] = AgentRecord(index, name, public_key, labels_json, bool(is_revoked))
+        return records
 
     def find_agent_indexes(self, agent_ids: IntArray) -> IntArray:
         """Return 0 for a device that is not enrolled. It compares the two indexes, and reads no row."""
@@ -145,13 +152,14 @@ class AgentStore:
         return agent_indexes
 
     def find_revoked(self, agent_indexes: Collection[int]) -> set[int]:
-        rows = self._database.fetch_rows(
-            "SELECT value, value IN revocations AS is_listed, EXISTS (SELECT 1 FROM agents "
+        [(text,)] = self._database.fetch_rows(
+            "SELECT json_group_array(json_array(value, is_listed, is_marked)) FROM "
+            "(SELECT value, value IN revocations AS is_listed, EXISTS (SELECT 1 FROM agents "
             "INDEXED BY revoked_agents WHERE is_revoked AND agent_index = value) AS is_marked "
-            "FROM json_each(?) WHERE is_listed OR is_marked",
+            "FROM json_each(?) WHERE is_listed OR is_marked)",
             encode_json(list(agent_indexes)),
         )
-        for index, is_listed, is_marked in rows:
+        for index, is_listed, is_marked in (rows := msgspec.json.decode(text)):
             if is_listed != is_marked:
                 raise self._database.report_damage(f"table=revocations contradicts agent_index={index}")
         return {index for index, _, _ in rows}
@@ -170,45 +178,61 @@ class AgentStore:
     def verify_agents(self, after_index: int = 0, last_index: int | None = None) -> None:
         """Verify the rows in (`after_index`, `last_index`], by default up to the last one."""
         last_index = self.count_agents()[0] if last_index is None else last_index
-        [(intact_count,)] = self._database.fetch_rows(
-            "SELECT count(*) FROM agents CROSS JOIN agent_checksums AS copy USING (agent_index) "
-            f"WHERE agent_index > ? AND agent_index <= ? AND {_IS_INTACT}",
+        for start_index in range(after_index, last_index, _VERIFIED_ROWS_PER_STATEMENT):
+            end_index = min(start_index + _VERIFIED_ROWS_PER_STATEMENT, last_index)
+            [columns] = self._database.fetch_rows(
+                f"SELECT json_group_array({AGENT_CHECKSUM_TEXT}), json_group_array(checksum) "
+                "FROM agents CROSS JOIN agent_checksums AS copy USING (agent_index) "
+                f"WHERE agent_index > ? AND agent_index <= ? AND {_AGREES_WITH_COPY}",
+                start_index,
+                end_index,
+            )
+            texts, checksums = map(msgspec.json.decode, columns)
+            actual_checksums = map(zlib.crc32, map(str.encode, map(str, texts)))
+            if sum(map(operator.eq, actual_checksums, checksums)) < end_index - start_index:
+                raise self._database.report_damage(
+                    f"table=agents fails its checksum between agent_index={start_index} and {end_index}"
+                )
+
+    def scan_agents(
+        self, labels: dict[str, str], revoked_only: bool, after_index: int, last_index: int, max_count: int
+    ) -> list[int]:
+        """Return the first indexes in (`after_index`, `last_index`] that may have a spelling of `labels`.
+
+        This and the other scans verify no row.
+        """
+        has_labels = join_conditions("AND", list(map(match_agent, labels.items())))
+        [(text,)] = self._database.fetch_rows(
+            "SELECT json_group_array(agent_index) FROM (SELECT agent_index FROM agents "
+            f"WHERE agent_index > ? AND agent_index <= ?{' AND agent_index IN revocations' * revoked_only} "
+            f"AND {has_labels.text} ORDER BY agent_index LIMIT ?)",
             after_index,
             last_index,
-        )
-        if intact_count < last_index - after_index:
-            raise self._database.report_damage(
-                f"table=agents fails its checksum between agent_index={after_index} and {last_index}"
-            )
-
-    def list_agents(
-        self,
-        labels: dict[str, str],
-        revoked_only: bool,
-        after_index: int,
-        max_count: int,
-        agent_indexes: Collection[int] | None = None,
-    ) -> list[AgentRecord]:
-        """Return the first matches after `after_index`. Every row that could match is verified."""
-        conditions = " AND agent_index IN revocations" * revoked_only + _HAS_LABEL * len(labels)
-        index_lists = [] if agent_indexes is None else [encode_json(list(agent_indexes))]
-        conditions += " AND agent_index IN (SELECT value FROM json_each(?))" * len(index_lists)
-        rows = self._database.fetch_rows(
-            f"SELECT {_COLUMNS} FROM agents WHERE agent_index > ?{conditions} ORDER BY agent_index LIMIT ?",
-            after_index,
-            *[
-                text
-                for key, value in labels.items()
-                for text in (encode_json({key: value})[1:-1], key, value)
-            ],
-            *index_lists,
+            *has_labels.parameters,
             max_count,
         )
-        last_index = rows[-1][0] if len(rows) == max_count else None
-        if agent_indexes is None:
-            self.verify_agents(after_index, last_index)
-        else:
-            self.find_agents(
-                "agent_index", [i for i in agent_indexes if after_index < i <= (last_index or i)]
-            )
-        return [_create_record(*row) for row in rows]
+        return sorted(msgspec.json.decode(text))
+
+    def scan_labels(self, labels: dict[str, str], after_index: int, last_index: int) -> list[dict[str, str]]:
+        """Return the distinct possible spellings of `labels` in (`after_index`, `last_index`]."""
+        has_labels = join_conditions("AND", list(map(match_agent, labels.items())))
+        is_similar = join_conditions("OR", list(map(match_json_member, labels.items())))
+        rows = self._database.fetch_rows(
+            "SELECT DISTINCT (SELECT json_group_object(key, value) FROM json_each(labels_json) "
+            f"WHERE {is_similar.text}) FROM agents "
+            f"WHERE agent_index > ? AND agent_index <= ? AND {has_labels.text}",
+            *is_similar.parameters,
+            after_index,
+            last_index,
+            *has_labels.parameters,
+        )
+        return [msgspec.json.decode(text) for (text,) in rows]
+
+    def scan_key_holders(self, agent_indexes: Sequence[int]) -> list[int]:
+        """Return the devices that have the public key of one of `agent_indexes`."""
+        [(text,)] = self._database.fetch_rows(
+            "SELECT json_group_array(agent_index) FROM agents WHERE public_key IN "
+            "(SELECT public_key FROM json_each(?) CROSS JOIN agents ON agent_index = value)",
+            encode_json(agent_indexes),
+        )
+        return sorted(msgspec.json.decode(text))

@@ -10,6 +10,7 @@ import msgspec
 
 from fleetgrad.errors import FleetgradError
 from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION, open_database
+from fleetgrad.storage.cancellation import check_cancellation
 
 _JSON_ENCODER = msgspec.json.Encoder(order="sorted")
 _DAMAGE_ERROR_NAMES = (
@@ -75,6 +76,7 @@ class ArchiveDatabase:
             yield
 
     def fetch_rows(self, statement: str, *parameters: Any) -> list[Any]:
+        check_cancellation()
         # Fetching every row ends the read transaction, which would otherwise pin an old snapshot.
         try:
             return self.connection.execute(statement, parameters).fetchall()

@@ -12,10 +12,10 @@ ARCHIVE_FORMAT_VERSION = 4
 format untouched, but takes an entry that it cannot read for damage. Format 3 has the tables of format 2."""
 IN_MEMORY = Path(":memory:")
 
-AGENT_CHECKSUM = (
-    "crc32(CAST(agents.agent_index || ' ' || agents.agent_id || quote(name) || quote(public_key) "
-    "|| quote(labels_json) AS BLOB))"
+AGENT_CHECKSUM_TEXT = (
+    "agents.agent_index || ' ' || agents.agent_id || quote(name) || quote(public_key) || quote(labels_json)"
 )
+AGENT_CHECKSUM = f"crc32(CAST({AGENT_CHECKSUM_TEXT} AS BLOB))"
 
 
 def compute_agent_checksum(index: int, agent_id: int, name: str, public_key: bytes, labels_json: str) -> int:

@@ -3,7 +3,9 @@
 import contextlib
 import threading
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from functools import lru_cache
+from concurrent.futures import Future, wait
+from functools import partial
+from typing import Generic, TypeVar
 
 from fleetgrad.coordinator.entries import Genesis, RepositoryChange, RepositoryLink, Restore
 from fleetgrad.errors import InputError
@@ -12,9 +14,14 @@ from fleetgrad.repository.log import Repository, open_linked_repository
 from fleetgrad.repository.snapshots import find_copied_entries, find_policy
 from fleetgrad.repository.stores import open_store
 from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.cancellation import check_cancellation
 from fleetgrad.storage.snapshot import Partition, PrunedHistoryError
 
+Result = TypeVar("Result")
+
 _CACHED_PARTITION_COUNT = 2
+_MAX_DOWNLOAD_COUNT = 8
+_CANCELLATION_POLL_SECONDS = 0.05
 
 
 def list_repository_links(archive: Archive) -> list[RepositoryLink]:
@@ -53,6 +60,52 @@ def _report_failure(partition: Partition) -> Iterator[None]:
         ) from error
 
 
+class _Downloads(Generic[Result]):
+    """Runs each download on a daemon thread, because a call to a hung mount cannot be interrupted.
+
+    A cancelled query leaves its download running, and its repetition waits for that one.
+    """
+
+    def __init__(self) -> None:
+        self._lock = threading.Lock()
+        self._running: dict[Partition, Future[Result]] = {}
+        self._finished: dict[Partition, Future[Result]] = {}
+        """The least recently used one is first."""
+
+    def _run_download(self, partition: Partition, download: Callable[[], Result]) -> None:
+        try:
+            result = download()
+        except BaseException as error:
+            with self._lock:
+                self._running.pop(partition).set_exception(error)
+            return
+        with self._lock:
+            future = self._finished[partition] = self._running.pop(partition)
+            future.set_result(result)
+            self._finished = dict(list(self._finished.items())[-_CACHED_PARTITION_COUNT:])
+
+    def _start_download(self, partition: Partition, download: Callable[[], Result]) -> Future[Result]:
+        with self._lock:
+            if future := self._finished.pop(partition, None):
+                return self._finished.setdefault(partition, future)
+            if partition not in self._running:
+                if len(self._running) >= _MAX_DOWNLOAD_COUNT:
+                    raise RepositoryError(
+                        f"download_count={len(self._running)} are waiting for the repository"
+                    )
+                self._running[partition] = Future()
+                threading.Thread(target=self._run_download, args=(partition, download), daemon=True).start()
+            return self._running[partition]
+
+    def get_result(self, partition: Partition, download: Callable[[], Result]) -> Result:
+        with _report_failure(partition):
+            future = self._start_download(partition, download)
+        while not future.done():
+            check_cancellation()
+            wait([future], _CANCELLATION_POLL_SECONDS)
+        return future.result()
+
+
 class RepositoryHistory:
     """A `HistorySource` that threads can share.
 
@@ -63,8 +116,8 @@ class RepositoryHistory:
 
     def __init__(self, iterate_repositories: Callable[[], Iterable[Repository]]) -> None:
         self._iterate_repositories = iterate_repositories
-        self._get_entries = lru_cache(_CACHED_PARTITION_COUNT)(self.download_entries)
-        self._lock = threading.Lock()
+        self._entry_downloads = _Downloads[Sequence[bytes]]()
+        self._policy_downloads = _Downloads[bytes]()
 
     def download_entries(self, previous: Partition, partition: Partition) -> Sequence[bytes]:
         """As `read_entries`, but never from the cache."""
@@ -80,10 +133,14 @@ class RepositoryHistory:
             raise RepositoryError("no repository has them")
 
     def read_entries(self, previous: Partition, partition: Partition) -> Sequence[bytes]:
-        with self._lock:  # a retried request waits for the download instead of repeating it
-            return self._get_entries(previous, partition)
+        return self._entry_downloads.get_result(
+            partition, partial(self.download_entries, previous, partition)
+        )
 
     def read_policy(self, partition: Partition) -> bytes:
+        return self._policy_downloads.get_result(partition, partial(self._download_policy, partition))
+
+    def _download_policy(self, partition: Partition) -> bytes:
         with _report_failure(partition):
             for repository in self._iterate_repositories():
                 if (data := find_policy(repository, partition.head_index)) is not None:

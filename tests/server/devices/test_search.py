@@ -9,8 +9,7 @@ from fleetgrad.coordinator.entries import Device, Enrolment, Genesis, Revocation
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.monitoring.round_statistics import EMPTY_CENSUS, RoundStatistics
-from fleetgrad.server.admin.queries.device_queries import query_devices
-from fleetgrad.server.admin.queries.device_requests import search_devices
+from fleetgrad.server.admin.queries.selection import search_table, select_devices
 from fleetgrad.server.devices import columns
 from fleetgrad.server.devices.summary import create_label_census, summarize_rollout
 from fleetgrad.server.devices.table import DeviceTable
@@ -31,11 +30,10 @@ def test_pages_by_label_and_revocation_equal_those_of_the_archive(tmp_path):
     replica.update_table()
     match_count = 0
     for arguments in itertools.product(LABEL_SETS, (False, True), (0, 7, 40), (1, 4, 100)):
-        query = api.ListDevices(*arguments)
-        with replica.table.open_view(1.0) as view:
-            names = [device.name for device in search_devices(query, archive, view)]
-        assert names == [device.name for device in query_devices(archive, query)]
-        match_count += len(names)
+        query = api.SelectDevices(*arguments)
+        page = select_devices(archive, query, search_table(query, replica.table.permissions))
+        assert page == select_devices(archive, query)
+        match_count += len(page.devices)
     assert match_count > 200
 
 

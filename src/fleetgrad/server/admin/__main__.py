@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import sys
 from functools import partial
 
 from aiohttp.http import HttpProcessingError
@@ -17,7 +18,7 @@ from fleetgrad.server.admin.format_upgrade import upgrade_log_format
 from fleetgrad.server.admin.job_migration import migrate_job_inputs
 from fleetgrad.server.admin.monitoring.monitor import Monitor
 from fleetgrad.server.admin.monitoring.status import StatusCollector
-from fleetgrad.server.admin.queries.reader import ArchiveReader
+from fleetgrad.server.admin.queries.reader import create_admin_readers
 from fleetgrad.server.admin.ramp_steps import commit_ramp_steps
 from fleetgrad.server.admin.repository import RepositoryMonitor
 from fleetgrad.server.admin.service import AdminService
@@ -34,6 +35,9 @@ from fleetgrad.server.replica_history import create_replica_history
 from fleetgrad.server.runtime import create_argument_parser, run_process
 from fleetgrad.storage.commit_log import CommitLog
 
+_SWITCH_INTERVAL_SECONDS = 0.0005
+"""A stop acquires the GIL hundreds of times, and waits this long for each busy thread. Default: 5 ms."""
+
 
 def _is_server_event(record: logging.LogRecord) -> bool:
     """aiohttp logs a traceback for each malformed request, and the metrics port needs no credentials."""
@@ -43,17 +47,17 @@ def _is_server_event(record: logging.LogRecord) -> bool:
 async def serve_admin(config: ReplicaConfig) -> None:
     logging.getLogger("aiohttp.server").addFilter(_is_server_event)
     follower = ArchiveFollower(config.archive_path)
-    reader = ArchiveReader(config.archive_path, create_replica_history(config))
+    readers = create_admin_readers(config.archive_path, create_replica_history(config))
     host, address = config.listen_host, config.address
     async with create_session(config) as session:
         log = CommitLog(create_local_etcd_client(config, session))
         repository = RepositoryMonitor(config, session, follower)
-        collector = StatusCollector(config, session, reader, repository, follower)
-        devices = DeviceService(config, session, reader, log, collector.fetch_report)
-        monitor = Monitor(config, follower, reader, log, collector, devices)
-        keys = KeyService(config, session, follower, reader)
+        collector = StatusCollector(config, session, readers.status, repository, follower)
+        devices = DeviceService(config, session, readers.device_table, log, collector.fetch_report)
+        monitor = Monitor(config, follower, readers.status, log, collector, devices)
+        keys = KeyService(config, session, follower, readers.writes)
         releases = ReleaseRecord(config.releases_path, partial(monitor.collect_status, has_quorum=False))
-        service = AdminService(config, follower, reader, log, monitor, keys, devices, releases, repository)
+        service = AdminService(config, follower, readers, log, monitor, keys, devices, releases, repository)
         public_routes = monitor.list_public_routes(keys.get_metrics_token)
         archiver_url = config.format_local_url(address.archiver_port)
         forward_file = partial(forward_archive_file, session, archiver_url)
@@ -92,6 +96,7 @@ async def serve_admin(config: ReplicaConfig) -> None:
 
 def main() -> None:
     config = load_replica_config(create_argument_parser(__doc__).parse_args().config)
+    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     run_process(config.name, "admin", lambda: serve_admin(config))
 
 

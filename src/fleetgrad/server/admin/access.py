@@ -72,15 +72,18 @@ _REQUEST_TYPES = {
         api.HasLabelledDevice,
         api.ListAdminEntries,
         api.ListDevices,
+        api.ListLabelSpellings,
         api.ListOperators,
         api.ListOutcomes,
         api.ListRolloutDevices,
         api.ListStrandedDevices,
         api.ListSuspects,
         api.ListVersions,
+        api.LookUpDevices,
         api.ReadEntries,
         api.ReadReplicaEntries,
         api.ReadRolloutEntries,
+        api.SelectDevices,
         api.SummarizeRollout,
     ),
     Access.OPERATOR: (
@@ -156,7 +159,7 @@ class Caller(NamedTuple):
     authority_digest: bytes
     """Of this replica's administrator authority."""
 
-    def _find_access(self, operators: Sequence[Operator]) -> Access:
+    def find_access(self, operators: Sequence[Operator]) -> Access:
         if self.name.startswith(REPLICA_NAME_PREFIX) and not self.certificate:
             return Access.REPLICA
         operator, state = index_operators(operators, self.authority_digest).get(self.name), None
@@ -170,7 +173,7 @@ class Caller(NamedTuple):
         )
 
     def check_access(self, operators: Sequence[Operator], required_access: Access, action: str) -> None:
-        if (access := self._find_access(operators)) >= required_access:
+        if (access := self.find_access(operators)) >= required_access:
             return
         if required_access is Access.INTERNAL:
             raise api.AccessDeniedError(f"{action} is reserved for a replica's own tasks")

@@ -3,6 +3,7 @@
 Status 400 means an invalid request, 403 that `access` forbids it, and 503 that another replica should be
 tried. Each has a text body.
 Every request is answered from an archive that has reached a head confirmed after the request arrived.
+A page may have fewer items than its request's `max_count`, although more follow.
 """
 
 from typing import Annotated, Any
@@ -29,13 +30,17 @@ MAX_REQUEST_BYTES = 1 << 20
 MAX_WRITE_BYTES = 1 << 19
 """The limit on the devices or names of one write. It bounds how long that entry can delay a round."""
 MAX_PAGE_SIZE = 10_000
+MAX_LOOKUP_ENTRY_COUNT = 32
+"""A `ListAdminEntries` up to this size counts as a write's preliminary read."""
 MAX_LABEL_COUNT = 16
+READ_TIMEOUT_MESSAGE = "the read exceeded timeout_seconds"
 SUSPECT_HISTORY_HOURS = 24.0
 MAX_VALID_DAYS = 36_500
 OPERATOR_NAME_PATTERN = r"^[A-Za-z0-9._@+-]{1,40}\Z"
 
 Index = Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)]
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE)]
+Labels = Annotated[dict[str, str], msgspec.Meta(max_length=MAX_LABEL_COUNT)]
 Reason = Annotated[str, msgspec.Meta(max_length=1000, pattern=r"^[^\x00-\x1f\x7f-\x9f]*\Z")]
 """No control characters, since terminals print it."""
 
@@ -147,7 +152,16 @@ class SummarizeRollout(_Request, omit_defaults=True):
 
 
 class HasLabelledDevice(_Request):
-    labels: Annotated[dict[str, str], msgspec.Meta(max_length=MAX_LABEL_COUNT)]
+    """Of release 0.8.0's commands. It compares the exact spelling."""
+
+    labels: Labels
+
+
+class ListLabelSpellings(_Request):
+    """The ways in which devices spell `labels`. See `config.labels`."""
+
+    labels: Labels
+    after_agent_index: Index
 
 
 class ListRolloutDevices(_Request):
@@ -168,7 +182,30 @@ class FindDevices(_Request):
     names: list[str]
 
 
+class LookUpDevices(_Request):
+    """As `FindDevices`, without the devices' reports, and thus without the device table."""
+
+    names: list[str]
+
+
+class SelectDevices(_Request):
+    """One page of the devices that have a spelling of `labels`. See `queries.selection`."""
+
+    labels: Labels
+    revoked_only: bool
+    after_agent_index: Index
+    max_count: PageSize
+    quarantined_only: bool = False
+    includes_reports: bool = False
+    waits_for_peers: bool = False
+    """For their latest reports."""
+    defers_verification: bool = False
+    """Permits a faster page that is not `DevicePage.is_verified`."""
+
+
 class ListDevices(_Request, omit_defaults=True):
+    """Of release 0.8.0's commands. It compares the exact spelling, and only its last page is short."""
+
     labels: dict[str, str]
     revoked_only: bool
     after_agent_index: Index
@@ -412,6 +449,8 @@ class CommitKeys(_Request):
 
 
 KeyRequest = SetRootKey | ProposeServerKey | ReplaceServerKey | ReplaceMetricsToken
+StopRequest = SetRollout | SetPause | SetQuarantine | RevokeDevices | RevokeOperator
+"""The writes that can be stops."""
 WriteRequest = (
     CommitMembership
     | CommitKeys
@@ -447,7 +486,8 @@ LogQuery = (
     | GetVersion
     | ListAdminEntries
 )
-DeviceQuery = FindDevices | ListDevices
+DeviceLookup = LookUpDevices | SelectDevices | ListLabelSpellings
+DeviceQuery = FindDevices | ListDevices | DeviceLookup
 Request = (
     GetStatus
     | GetDashboard

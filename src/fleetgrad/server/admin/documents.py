@@ -157,6 +157,19 @@ class DeviceRecord(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """True if `lacks_rollback` is set only because the device has not acknowledged the rollback."""
 
 
+class DevicePage(msgspec.Struct, frozen=True):
+    devices: list[DeviceRecord]
+    next_agent_index: int | None
+    """The `after_agent_index` of the next page. None on the last one."""
+    is_verified: bool = True
+    """If False, the page lacks any device whose labels are damaged in this replica's archive."""
+
+
+class SpellingPage(msgspec.Struct, frozen=True):
+    spellings: list[dict[str, str]]
+    next_agent_index: int | None
+
+
 class DeviceCounts(msgspec.Struct, kw_only=True):
     """A revoked device counts only while it may still act."""
 

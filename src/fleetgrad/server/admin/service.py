@@ -1,13 +1,16 @@
-"""Serving the admin API from confirmed state, and committing administrators' entries."""
+"""Serving the admin API from confirmed state, and committing administrators' entries.
+
+Invariant: a stop needs only the committed head and a quorum. Its plan and its preliminary reads have their
+own threads, and its only lock is held by appends to the log, which it could not overtake anyway.
+"""
 
 import asyncio
 import contextlib
 import logging
 import math
 import os
-import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Awaitable, Callable, Iterator
 
 import msgspec
 from aiohttp import web
@@ -32,12 +35,12 @@ from fleetgrad.server.admin.changes.membership import MembershipService
 from fleetgrad.server.admin.changes.release_record import ReleaseRecord
 from fleetgrad.server.admin.changes.repository import create_repository_change
 from fleetgrad.server.admin.changes.server_keys import KeyService
-from fleetgrad.server.admin.changes.writes import plan_write
+from fleetgrad.server.admin.changes.writes import WritePlan, plan_write
 from fleetgrad.server.admin.monitoring.monitor import Monitor
 from fleetgrad.server.admin.queries.device_queries import list_outcomes
 from fleetgrad.server.admin.queries.device_requests import DeviceRequest, answer_device_request
 from fleetgrad.server.admin.queries.log_queries import answer_log_query
-from fleetgrad.server.admin.queries.reader import ArchiveReader
+from fleetgrad.server.admin.queries.reader import AdminReaders, ArchiveReader
 from fleetgrad.server.admin.repository import RepositoryMonitor
 from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.devices.service import DeviceService
@@ -50,13 +53,16 @@ from fleetgrad.storage.snapshot import PrunedHistoryError
 QUORUM_TIMEOUT_SECONDS = 1.0
 ARCHIVE_TIMEOUT_SECONDS = 3.0
 WRITE_TIMEOUT_SECONDS = 8.0
+READ_TIMEOUT_SECONDS = 14.0
+"""A client waits for 15 s."""
 ROUND_PRIORITY_SECONDS = 3.0
 """For this long after a round is due, writes wait for its entry instead of competing for the index."""
 BRIEF_PRIORITY_SECONDS = 0.5
-"""The same for a change of the rollout, whose command must return within 2 s, and for an enrolment, after
+"""The same for a stop or a change of the rollout, which must commit within 2 s, and for an enrolment, after
 which the learner reuses its step."""
 
 _KEY_HISTORY_INTERVAL_SECONDS = 2.0
+_DISCONNECTION_POLL_SECONDS = 0.1
 _DECODER = msgspec.msgpack.Decoder(api.Request)
 
 logger = logging.getLogger(__name__)
@@ -82,12 +88,24 @@ def _convert_errors() -> Iterator[None]:
         raise web.HTTPServiceUnavailable(text=str(error)) from error
 
 
+async def _limit_read(read: Awaitable[object], is_connected: Callable[[], bool]) -> object:
+    """Cancel `read` at its deadline, or once its client has left."""
+    task, deadline = asyncio.ensure_future(read), time.monotonic() + READ_TIMEOUT_SECONDS
+    try:
+        while is_connected() and time.monotonic() < deadline:
+            if (await asyncio.wait([task], timeout=_DISCONNECTION_POLL_SECONDS))[0]:
+                return task.result()
+    finally:
+        task.cancel()
+    raise api.UnavailableError(f"{api.READ_TIMEOUT_MESSAGE}={READ_TIMEOUT_SECONDS}")
+
+
 class AdminService:
     def __init__(
         self,
         config: ReplicaConfig,
         follower: ArchiveFollower,
-        reader: ArchiveReader,
+        readers: AdminReaders,
         log: CommitLog,
         monitor: Monitor,
         keys: KeyService,
@@ -100,25 +118,25 @@ class AdminService:
         self._config = config
         self._repository = repository
         self._follower = follower
-        self._reader = reader
+        self._readers = readers
         self._log = log
         self._monitor = monitor
         self._keys = keys
         self._devices = devices
         self._write_lock = asyncio.Lock()
+        """Of the writes other than stops, from the plan to the append."""
+        self._append_lock = asyncio.Lock()
+        self._device_stop_time = -math.inf
+        """When this replica last committed a revocation or a quarantine."""
         self._key_history = KeyHistory(config.devices_path / "key-history")
         self._releases = releases
 
     async def maintain_key_history(self) -> None:
         """Follow the log between requests, so that none has to read old enrolments."""
-        is_cancelled = threading.Event()
-        try:
-            while True:
-                with contextlib.suppress(api.UnavailableError, DamagedArchiveError):
-                    await self._reader.run_query(self._key_history.read_new_entries, is_cancelled)
-                await asyncio.sleep(_KEY_HISTORY_INTERVAL_SECONDS)
-        finally:
-            is_cancelled.set()
+        while True:
+            with contextlib.suppress(api.UnavailableError, DamagedArchiveError):
+                await self._readers.key_history.run_query(self._key_history.read_new_entries)
+            await asyncio.sleep(_KEY_HISTORY_INTERVAL_SECONDS)
 
     def follow_operators(self) -> None:
         """Call it at each change of the log, so that a new operator can connect."""
@@ -146,7 +164,29 @@ class AdminService:
             caller = CALLER.get()
             assert caller is not None
             self._check_access(caller, *find_required_access(request, self._follower.state))
+            if isinstance(request, api.LogQuery | DeviceRequest | api.ListOutcomes):
+                read = self._answer_read(self._choose_reader(caller, request), request)
+                return create_document_response(await _limit_read(read, lambda: bool(http_request.transport)))
             return create_document_response(await self._answer_request(request))
+
+    def _choose_reader(self, caller: Caller, request: api.Request) -> ArchiveReader:
+        """A viewer cannot write, so none of its reads is preliminary."""
+        is_lookup = isinstance(request, api.DeviceLookup) or (
+            isinstance(request, api.ListAdminEntries) and request.max_count <= api.MAX_LOOKUP_ENTRY_COUNT
+        )
+        access = caller.find_access(self.authenticator.follow_log(self._follower.archive))
+        return self._readers.lookups if is_lookup and access > Access.VIEWER else self._readers.reads
+
+    async def _answer_read(
+        self, reader: ArchiveReader, request: api.LogQuery | DeviceRequest | api.ListOutcomes
+    ) -> object:
+        if isinstance(request, api.GetHeadIndex | api.GetRollout | api.GetRepository):  # parts of the state
+            return answer_log_query(self._follower.archive, request)
+        if isinstance(request, api.LogQuery):
+            return await reader.run_query(answer_log_query, request)
+        if isinstance(request, api.ListOutcomes):
+            return await reader.run_query(list_outcomes, request.name, request.max_count)
+        return await answer_device_request(reader, self._devices, request)
 
     async def _wait_for_index(self, index: int) -> None:
         if not await self._follower.wait_for_index(index, ARCHIVE_TIMEOUT_SECONDS):
@@ -176,12 +216,6 @@ class AdminService:
             return await self._keys.get_status()
         if isinstance(request, api.KeyRequest):
             return await self._keys.change_keys(request, self.commit_write)
-        if isinstance(request, api.LogQuery):
-            return await self._reader.run_query(answer_log_query, request)
-        if isinstance(request, DeviceRequest):
-            return await answer_device_request(self._reader, self._devices, request)
-        if isinstance(request, api.ListOutcomes):
-            return await self._reader.run_query(list_outcomes, request.name, request.max_count)
         if isinstance(request, api.ReadReplicaEntries):
             return await self._monitor.fetch_entries(request.replica_name, request.first_index)
         if isinstance(request, api.ReportBackup):
@@ -194,6 +228,7 @@ class AdminService:
             return seal_secret(self._keys.load_current_key(), link.recovery_public_key) if link else b""
         if isinstance(request, api.GetStatus):
             return await self._monitor.collect_status(request.requires_quorum)
+        assert isinstance(request, api.GetDashboard)
         return await self._monitor.collect_dashboard(request.requires_quorum)
 
     def _get_server_key(self, includes_private_key: bool) -> documents.ServerKey:
@@ -208,15 +243,16 @@ class AdminService:
             keys.current.generation if keys else 0,
         )
 
-    async def _wait_for_due_round(self, request: api.WriteRequest) -> None:
+    async def _wait_for_due_round(self, request: api.WriteRequest, is_isolated: bool = False) -> None:
         """The priority recurs, so that a stream of writes cannot starve a late round.
 
-        A pause or a share of 0 waits only once. Quarantines and revocations can come one for each device.
+        A pause or a share of 0 waits only once. So does a quarantine or a revocation that `is_isolated`,
+        but those can also come one for each device.
         """
         round_index = self._follower.state.round_index
-        waits_once = is_stop(request) and isinstance(request, api.SetPause | api.SetRollout)
+        waits_once = is_stop(request) and (is_isolated or isinstance(request, api.SetPause | api.SetRollout))
         period_seconds = math.inf if waits_once else 2 * ROUND_PRIORITY_SECONDS
-        is_brief = isinstance(request, api.SetRollout | api.EnrolDevices)
+        is_brief = waits_once or isinstance(request, api.SetRollout | api.EnrolDevices)
         priority_seconds = BRIEF_PRIORITY_SECONDS if is_brief else ROUND_PRIORITY_SECONDS
         while self._follower.state.round_index == round_index:
             overdue_seconds = time.monotonic() - self._follower.clock.close_time
@@ -251,21 +287,58 @@ class AdminService:
         await self._releases.check_request(request)
         await self._synchronize_archive()
         if isinstance(request, api.CheckEnrolment):
-            return (await self._reader.run_query(plan_write, request, None, self._key_history)).result
-        plan = None
+            return (await self._readers.writes.run_query(plan_write, request, None, self._key_history)).result
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(WRITE_TIMEOUT_SECONDS), self._write_lock:
-                while True:
-                    await self._wait_for_due_round(request)
-                    plan = await self._reader.run_query(
-                        plan_write, request, plan, self._key_history, CALLER.get()
-                    )
-                    if plan.entry is None:
-                        return plan.result
-                    if await self._log.append(plan.result.head_index, plan.entry) and not plan.is_preliminary:
-                        fields = {"request": type(request).__name__, **msgspec.structs.asdict(plan.result)}
-                        del fields["rollout"]  # has the secret key of the groups
-                        logger.info("committed an administrator's entry", extra={"fields": fields})
-                        return plan.result
-                    await self._wait_for_index(plan.result.head_index)
+            async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
+                if isinstance(request, api.StopRequest):
+                    return await self._commit_stop(request)
+                return await self._commit_ordinary_write(request)
         raise api.UnavailableError(f"the write exceeded timeout_seconds={WRITE_TIMEOUT_SECONDS}")
+
+    async def _update_plan(
+        self, reader: ArchiveReader, request: api.WriteRequest, plan: WritePlan | None
+    ) -> WritePlan:
+        """Return `plan` unless the archive has an entry at its index."""
+        self._follower.refresh_state()
+        if plan and (plan.entry is None or plan.result.head_index > self._follower.state.head_index):
+            return plan
+        return await reader.run_query(plan_write, request, plan, self._key_history, CALLER.get())
+
+    async def _append_plan(self, request: api.WriteRequest, plan: WritePlan) -> bool:
+        """Return False if `request` needs another plan, since this one lost its index or is preliminary."""
+        if plan.entry is None:
+            return True
+        if not await self._log.append(plan.result.head_index, plan.entry) or plan.is_preliminary:
+            return False
+        fields = {"request": type(request).__name__, **msgspec.structs.asdict(plan.result)}
+        del fields["rollout"]  # has the secret key of the groups
+        logger.info("committed an administrator's entry", extra={"fields": fields})
+        return True
+
+    async def _commit_stop(self, request: api.StopRequest) -> documents.WriteResult:
+        """Only the first plan looks devices up. A later one is fast enough to win against other replicas."""
+        is_isolated = time.monotonic() > self._device_stop_time + 2 * ROUND_PRIORITY_SECONDS
+        await self._wait_for_due_round(request, is_isolated)
+        plan = await self._update_plan(self._readers.stops, request, None)
+        async with self._append_lock:
+            while True:
+                plan = await self._update_plan(self._readers.stops, request, plan)
+                if await self._append_plan(request, plan):
+                    break
+                await self._wait_for_index(plan.result.head_index)
+        if isinstance(request, api.RevokeDevices | api.SetQuarantine):
+            self._device_stop_time = time.monotonic()
+        return plan.result
+
+    async def _commit_ordinary_write(self, request: api.WriteRequest) -> documents.WriteResult:
+        plan = None
+        if isinstance(request, api.RollBackPolicy | api.PromotePolicy):  # downloads precede the lock
+            plan = await self._update_plan(self._readers.writes, request, None)
+        async with self._write_lock:
+            while True:
+                await self._wait_for_due_round(request)
+                plan = await self._update_plan(self._readers.writes, request, plan)
+                async with self._append_lock:
+                    if await self._append_plan(request, plan):
+                        return plan.result
+                await self._wait_for_index(plan.result.head_index)

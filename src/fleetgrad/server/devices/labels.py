@@ -7,17 +7,27 @@ from functools import lru_cache
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, IntArray
+from fleetgrad.config.labels import fold_label
 from fleetgrad.server.devices.columns import Column
 
 Label = tuple[str, str]
+SPELLING_BITS = 32
+"""The low bits of a label's hash. The others depend only on `fold_label`."""
 _BUCKET_BITS = 16
+
+
+def _digest_label(label: Label) -> int:
+    key, value = label
+    return int.from_bytes(hashlib.blake2b(f"{len(key)} {key}{value}".encode(), digest_size=8).digest()) | 1
 
 
 @lru_cache(4096)
 def hash_label(label: Label) -> int:
-    """Return an odd number, since 0 marks an unused label column."""
-    key, value = label
-    return int.from_bytes(hashlib.blake2b(f"{len(key)} {key}{value}".encode(), digest_size=8).digest()) | 1
+    """Return an odd number, since 0 marks an unused label column. Spellings differ in `SPELLING_BITS`."""
+    digest, folded_label = _digest_label(label), fold_label(label)
+    if folded_label == label:
+        return digest
+    return _digest_label(folded_label) >> SPELLING_BITS << SPELLING_BITS | digest % (1 << SPELLING_BITS)
 
 
 def match_labels(label_hashes: list[Column], row_count: int, labels: dict[str, str]) -> BoolArray:

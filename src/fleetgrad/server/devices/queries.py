@@ -6,15 +6,12 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from fleetgrad.arrays import BoolArray, IntArray
+from fleetgrad.arrays import IntArray
 from fleetgrad.protocol.messages import LEASE_SECONDS, DeviceActivity, DeviceFault
-from fleetgrad.server.admin.api import ListDevices
 from fleetgrad.server.admin.documents import DeviceRecord
 from fleetgrad.server.admin.queries.log_queries import format_time
 from fleetgrad.server.devices.columns import iterate_chunks
-from fleetgrad.server.devices.labels import match_labels
 from fleetgrad.server.devices.leases import TableView, classify_devices
-from fleetgrad.server.devices.permissions import Permissions
 from fleetgrad.server.devices.summary import format_release
 
 
@@ -61,30 +58,6 @@ def list_rollout_indexes(view: TableView, is_unstopped: bool, after_index: int, 
         offsets = np.flatnonzero(states.is_unstopped if is_unstopped else states.is_in_rollout)
         agent_indexes += (rows.start + offsets[: max_count - len(agent_indexes)]).tolist()
         if len(agent_indexes) == max_count:
-            break
-    return agent_indexes
-
-
-def _match_labels(permissions: Permissions, rows: slice, labels: dict[str, str]) -> BoolArray:
-    return match_labels(permissions.list_label_hashes(rows), rows.stop - rows.start, labels)
-
-
-def has_labelled_device(permissions: Permissions, labels: dict[str, str]) -> bool:
-    chunks = iterate_chunks(1, permissions.log.device_count + 1)
-    return any(_match_labels(permissions, rows, labels).any() for rows in chunks)
-
-
-def list_matching_indexes(permissions: Permissions, query: ListDevices) -> list[int]:
-    """Return the page of `query` by its labels and `revoked_only`."""
-    agent_indexes: list[int] = []
-    for rows in iterate_chunks(query.after_agent_index + 1, permissions.log.device_count + 1):
-        is_match = _match_labels(permissions, rows, query.labels)
-        if query.revoked_only:
-            is_match &= permissions.columns["revocation_index"][rows] > 0
-        agent_indexes += (
-            rows.start + np.flatnonzero(is_match)[: query.max_count - len(agent_indexes)]
-        ).tolist()
-        if len(agent_indexes) == query.max_count:
             break
     return agent_indexes
 

@@ -21,9 +21,9 @@ from fleetgrad.config.replica import ReplicaConfig, ReplicaEndpoints
 from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.queries.reader import ArchiveReader
 from fleetgrad.server.connections import create_document_response, fetch_document
-from fleetgrad.server.devices import queries
 from fleetgrad.server.devices.coverage import format_worker_name, get_replica_name
 from fleetgrad.server.devices.leases import TableView
+from fleetgrad.server.devices.permissions import Permissions
 from fleetgrad.server.devices.saved_reports import list_saved_paths, read_saved_records
 from fleetgrad.server.devices.table import DeviceTable, Page, PageCursor
 from fleetgrad.server.pacing import wait_for_next_poll
@@ -39,7 +39,7 @@ _PAGE_TIMEOUT_SECONDS = 5.0
 _PEER_WAIT_SECONDS = 0.8
 """A query counts without a peer whose pass has run for this long."""
 _WORKER_WAIT_SECONDS, _WORKER_POLL_SECONDS = 0.6, 0.01
-_LOG_TIMEOUT_SECONDS, _LABEL_TIMEOUT_SECONDS = 5.0, 1.0
+_LOG_TIMEOUT_SECONDS, _LABEL_TIMEOUT_SECONDS = 5.0, 0.3
 
 Result = TypeVar("Result")
 
@@ -218,15 +218,13 @@ class DeviceService:
                 with contextlib.suppress(OSError):
                     self._table.save_checkpoint()
 
-    async def has_labelled_device(self, labels: dict[str, str]) -> bool:
-        """It precedes a stop, so it does not wait for the other queries."""
-
-        def search_table(table: DeviceTable) -> bool:
-            return queries.has_labelled_device(self._update_table(table).permissions, labels)
-
+    async def search_labels(
+        self, search: Callable[[Permissions], Result], timeout_seconds: float = _LABEL_TIMEOUT_SECONDS
+    ) -> Result:
+        """Run `search` at the archive's head, or raise UnavailableError at once. It can precede a stop."""
         try:
-            async with asyncio.timeout(_LABEL_TIMEOUT_SECONDS):
-                return await self._use_table(search_table)
+            async with asyncio.timeout(timeout_seconds):
+                return await self._use_table(lambda table: search(self._update_table(table).permissions))
         except TimeoutError:
             raise UnavailableError("the device table is catching up with the log") from None
 

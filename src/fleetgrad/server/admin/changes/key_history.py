@@ -122,14 +122,12 @@ class KeyHistory:
         finally:
             self._lock.release()
 
-    def read_new_entries(self, archive: Archive, is_cancelled: threading.Event | None = None) -> None:
+    def read_new_entries(self, archive: Archive) -> None:
         with self._hold_lock():
             if self._directory and not (self._runs or self._read_index):
                 self._load_runs(self._directory, archive)
             after_index = max(self._head_index, self._read_index)
             for record in archive.entries.admin_index.list_records(after_index, archive.state):
-                if is_cancelled and is_cancelled.is_set():
-                    return
                 if record.has_body_type((Enrolment,)):
                     body = decode_entry(archive.entries.read_admin_entry(record)).body
                     assert isinstance(body, Enrolment)

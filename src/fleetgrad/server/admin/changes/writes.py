@@ -4,6 +4,7 @@ import contextlib
 import os
 import time
 from collections.abc import Collection, Sequence
+from itertools import compress
 from typing import Any
 
 import msgspec
@@ -19,7 +20,9 @@ from fleetgrad.coordinator.entries import (
     Enrolment,
     Entry,
     EntryBody,
+    FirmwareRecord,
     FormatUpgrade,
+    Genesis,
     JobPart,
     JobUpdate,
     MembershipChange,
@@ -58,12 +61,13 @@ from fleetgrad.server.admin.changes.devices import (
     create_collision_error,
     create_mixed_fleet_error,
     decode_coordinate,
-    hash_public_keys,
     is_simulated_name,
 )
 from fleetgrad.server.admin.changes.key_history import KeyHistory
+from fleetgrad.server.admin.changes.label_spellings import check_label_spellings
 from fleetgrad.server.admin.queries.device_queries import get_devices
 from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 _PRELIMINARY_BODIES = {(api.UpdateJob, Resumption), (api.RollBackPolicy, JobPart)}
 
@@ -143,18 +147,18 @@ def _create_enrolment(
         return None
     batch = create_batch(request.devices)
     is_enrolled = archive.agents.find_agent_indexes(batch.agent_ids) > 0
-    has_new_key, is_changed = ~is_enrolled, ~is_enrolled
+    has_new_key, has_new_labels = ~is_enrolled, ~is_enrolled
     enrolled_ids = batch.agent_ids[is_enrolled].tolist()
     records = archive.agents.find_agents("agent_id", enrolled_ids)
     for index, agent_id in zip(np.flatnonzero(is_enrolled).tolist(), enrolled_ids, strict=True):
         device, record = batch.devices[index], records[agent_id]
         if record.name != device.name:
             raise create_collision_error(device.name, record.name)
-        if device.public_key != record.public_key:
-            has_new_key[index] = is_changed[index] = True
-        elif device.labels != msgspec.json.decode(record.labels_json):
-            is_changed[index] = True
+        has_new_key[index] = device.public_key != record.public_key
+        has_new_labels[index] = device.labels != msgspec.json.decode(record.labels_json)
+    is_changed = has_new_key | has_new_labels
     changes = batch.select_devices(np.flatnonzero(is_changed)).devices
+    check_label_spellings(archive.state.rollout, compress(batch.devices, has_new_labels))
     if concurrent_entries:
         devices_by_name = {device.name: device for device in changes}
         check_concurrent_enrolments(concurrent_entries, devices_by_name, changed_names=devices_by_name)
@@ -167,17 +171,25 @@ def _create_enrolment(
     return Enrolment(changes, tuple(batch.agent_ids[~is_changed].tolist()))
 
 
-def create_revocation(
-    archive: Archive, names: list[str], reason: str, history: KeyHistory
-) -> Revocation | None:
-    """Also revoke the devices that share a key with one of `names`, which releases before 0.5.0 allowed."""
-    public_keys = {bytes.fromhex(record.public_key) for record in get_devices(archive, names)}
-    history.read_new_entries(archive)
-    agent_ids = {agent_id for _, agent_id in history.find_holders(hash_public_keys(list(public_keys)))}
-    holders = archive.agents.find_agents("agent_id", sorted(agent_ids)).values()
-    records = {holder.agent_index: holder for holder in holders if holder.public_key in public_keys}
-    agent_indexes = [index for index, record in records.items() if not record.is_revoked]
-    return Revocation(sorted(agent_indexes), reason) if agent_indexes else None
+def _may_share_keys(archive: Archive) -> bool:
+    """Releases before 0.5.0 allowed that. Their genesis entries have no `job_inputs`."""
+    genesis = archive.entries.read_entry(GENESIS_INDEX).body
+    return isinstance(genesis, Genesis) and not genesis.job_inputs
+
+
+def create_revocation(archive: Archive, names: list[str], reason: str) -> Revocation | None:
+    """Also revoke the devices that share a key with one of `names`."""
+    agent_indexes = [record.agent_index for record in get_devices(archive, names)]
+    if _may_share_keys(archive):
+        holder_indexes = archive.agents.scan_key_holders(agent_indexes)
+        agent_indexes = list(archive.agents.find_agents("agent_index", agent_indexes + holder_indexes))
+    return _omit_revoked_devices(archive, Revocation(sorted(agent_indexes), reason))
+
+
+def _omit_revoked_devices(archive: Archive, body: Revocation) -> Revocation | None:
+    revoked_indexes = archive.find_revoked(body.agent_indexes)
+    agent_indexes = [index for index in body.agent_indexes if index not in revoked_indexes]
+    return Revocation(agent_indexes, body.reason) if agent_indexes else None
 
 
 def _create_reconfiguration(archive: Archive, settings: dict[str, Any]) -> Reconfiguration:
@@ -234,7 +246,7 @@ def _create_body(
         case api.EnrolDevices():
             return _create_enrolment(archive, request, concurrent_entries, key_history)
         case api.RevokeDevices():
-            return create_revocation(archive, request.names, request.reason, key_history)
+            return create_revocation(archive, request.names, request.reason)
         case api.SetQuarantine():
             indexes = sorted(record.agent_index for record in get_devices(archive, request.names))
             return Quarantine(indexes, request.is_release, archive.state.quarantine_index, request.reason)
@@ -296,19 +308,24 @@ def _create_body(
             return FormatUpgrade(LOG_FORMAT) if archive.state.log_format < LOG_FORMAT else None
 
 
-def _is_still_valid(plan: WritePlan, concurrent_entries: Sequence[Entry]) -> bool:
+def _is_still_valid(archive: Archive, plan: WritePlan) -> bool:
     """Rounds change nothing that a body depends on, except the parent of a new version."""
-    return not isinstance(plan.body, Rollback | JobUpdate | Promotion | Resumption | JobPart) and all(
-        entry.index < plan.result.head_index for entry in concurrent_entries
+    return not isinstance(plan.body, Rollback | JobUpdate | Promotion | Resumption | JobPart) and not (
+        archive.entries.admin_index.list_records(plan.result.head_index - 1, archive.state)
     )
 
 
 def _read_concurrent_entries(archive: Archive, request: api.WriteRequest) -> list[Entry]:
-    """Return the entries that the request's author has not seen, without the rounds."""
+    """Return the entries that the request's author has not seen, without the rounds.
+
+    A bulk entry is slow to read, and cannot conflict with a stop.
+    """
     own_indexes = set(request.own_entry_indexes if isinstance(request, api.EnrolDevices) else ())
-    records = archive.entries.admin_index.list_records(request.write_id.after_index, archive.state)
+    bulk_types = (Enrolment, FirmwareRecord, JobPart) if isinstance(request, api.StopRequest) else ()
     return [
-        decode_entry(archive.entries.read_admin_entry(r)) for r in records if r.entry_index not in own_indexes
+        decode_entry(archive.entries.read_admin_entry(record))
+        for record in archive.entries.admin_index.list_records(request.write_id.after_index, archive.state)
+        if record.entry_index not in own_indexes and not record.has_body_type(bulk_types)
     ]
 
 
@@ -338,9 +355,12 @@ def plan_write(
         caller.check_access(read_operators(archive), min(access, Access.ADMINISTRATOR), action)
     if isinstance(request, api.AddJobPart) and (part := find_job_part(archive, request.data)):
         return WritePlan(_describe_write(archive, part))
-    if lost_plan is not None and _is_still_valid(lost_plan, concurrent_entries):
-        body = lost_plan.body
-    else:
+    body: EntryBody | None = lost_plan.body if lost_plan else None
+    if isinstance(body, Revocation):  # no entry changes the index of a device
+        body = _omit_revoked_devices(archive, body)
+    elif isinstance(body, Quarantine):
+        body = msgspec.structs.replace(body, previous_index=state.quarantine_index)
+    elif lost_plan is None or not _is_still_valid(archive, lost_plan):
         body = _create_body(archive, request, concurrent_entries, key_history or KeyHistory(), caller)
     if body is None:
         return WritePlan(documents.WriteResult(state.head_index, state.version, 0, time.time()))

@@ -10,7 +10,6 @@ from fleetgrad.coordinator.entries import Round
 from fleetgrad.coordinator.manifest import ManifestRecord
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import OutcomeCode
-from fleetgrad.server.admin import api
 from fleetgrad.server.admin.changes.devices import compute_agent_ids
 from fleetgrad.server.admin.documents import DeviceRecord, OutcomeRecord
 from fleetgrad.server.admin.queries.log_queries import format_outcome, format_time
@@ -46,7 +45,7 @@ def find_devices_by_index(archive: Archive, agent_indexes: list[int]) -> list[De
     return [_create_record(agent, quarantined) for agent in sorted(agents.values())]
 
 
-def _find_devices(archive: Archive, names: list[str]) -> list[DeviceRecord]:
+def find_devices_by_name(archive: Archive, names: list[str]) -> list[DeviceRecord]:
     name_set = set(names)
     agent_ids = compute_agent_ids(names)
     enrolled_ids = agent_ids[archive.agents.find_agent_indexes(agent_ids) > 0]
@@ -56,27 +55,10 @@ def _find_devices(archive: Archive, names: list[str]) -> list[DeviceRecord]:
 
 def get_devices(archive: Archive, names: list[str]) -> list[DeviceRecord]:
     """Raises InputError if one of `names` is not enrolled."""
-    records = _find_devices(archive, names)
+    records = find_devices_by_name(archive, names)
     if unknown_names := set(names).difference(record.name for record in records):
         raise InputError(f"name={min(unknown_names)!r} is not enrolled")
     return records
-
-
-def list_devices(
-    archive: Archive, query: api.ListDevices, agent_indexes: list[int] | None = None
-) -> list[DeviceRecord]:
-    """If it is known, `agent_indexes` includes the whole page."""
-    if len(query.labels) > api.MAX_LABEL_COUNT:
-        raise InputError(f"{len(query.labels)} labels exceed the limit of {api.MAX_LABEL_COUNT}")
-    quarantined = archive.list_quarantined()
-    agents = archive.agents.list_agents(
-        query.labels,
-        query.revoked_only,
-        query.after_agent_index,
-        query.max_count,
-        quarantined if query.quarantined_only else agent_indexes,
-    )
-    return [_create_record(agent, quarantined) for agent in agents]
 
 
 def _read_outcome(archive: Archive, entry_index: int, record: ManifestRecord) -> OutcomeRecord:
@@ -102,9 +84,3 @@ def list_outcomes(archive: Archive, name: str, max_count: int) -> list[OutcomeRe
     return [
         _read_outcome(archive, *row) for row in archive.decisions.list_records(device.agent_index, max_count)
     ]
-
-
-def query_devices(archive: Archive, query: api.DeviceQuery) -> list[DeviceRecord]:
-    if isinstance(query, api.FindDevices):
-        return _find_devices(archive, query.names)
-    return list_devices(archive, query)

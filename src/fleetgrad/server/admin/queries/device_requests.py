@@ -1,4 +1,7 @@
-"""The requests that are answered from both the archive and the device table."""
+"""The requests that are answered from both the archive and the device table.
+
+A selection only takes a shortcut through the table. If that is not up to date at once, the archive answers.
+"""
 
 import contextlib
 from functools import partial
@@ -7,8 +10,9 @@ from msgspec.structs import replace
 
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api
-from fleetgrad.server.admin.documents import DeviceRecord
-from fleetgrad.server.admin.queries.device_queries import find_devices_by_index, list_devices, query_devices
+from fleetgrad.server.admin.documents import DevicePage, DeviceRecord, SpellingPage
+from fleetgrad.server.admin.queries import selection
+from fleetgrad.server.admin.queries.device_queries import find_devices_by_index, find_devices_by_name
 from fleetgrad.server.admin.queries.reader import ArchiveReader
 from fleetgrad.server.admin.queries.suspects import list_suspects
 from fleetgrad.server.devices import key_reach, queries
@@ -17,6 +21,8 @@ from fleetgrad.server.devices.service import DeviceService
 from fleetgrad.server.devices.stop_progress import StopSelection
 from fleetgrad.server.devices.summary import summarize_rollout
 from fleetgrad.storage.archive import Archive
+
+_OPTIONAL_COUNT_TIMEOUT_SECONDS = 1.0
 
 DeviceRequest = (
     api.DeviceQuery
@@ -38,12 +44,6 @@ def _list_rollout_devices(
     return queries.add_reports(view, find_devices_by_index(archive, agent_indexes))
 
 
-def search_devices(query: api.ListDevices, archive: Archive, view: TableView) -> list[DeviceRecord]:
-    """Scan the table's columns, and read only the matches from the archive."""
-    agent_indexes = queries.list_matching_indexes(view.permissions, query)
-    return queries.add_reports(view, list_devices(archive, query, agent_indexes))
-
-
 def _list_stranded_devices(
     request: api.ListStrandedDevices, archive: Archive, view: TableView
 ) -> list[DeviceRecord]:
@@ -51,25 +51,65 @@ def _list_stranded_devices(
     return queries.add_reports(view, find_devices_by_index(archive, agent_indexes))
 
 
-async def _query_devices(
-    reader: ArchiveReader, service: DeviceService, request: api.DeviceQuery
+async def _add_reports(
+    service: DeviceService, devices: list[DeviceRecord], waits_for_peers: bool = True
 ) -> list[DeviceRecord]:
-    """Stops and revocations look devices up, so a table that is unavailable must not fail the request."""
-    is_first_page = isinstance(request, api.FindDevices) or not request.after_agent_index
-    if (
-        isinstance(request, api.ListDevices)
-        and (request.labels or request.revoked_only)
-        and not request.quarantined_only
-    ):
-        with contextlib.suppress(api.UnavailableError):
-            return await service.run_query(partial(search_devices, request), is_first_page)
-    devices = await reader.run_query(query_devices, request)
     try:
         return devices and await service.run_query(
-            lambda _, view: queries.add_reports(view, devices), is_first_page
+            lambda _, view: queries.add_reports(view, devices), waits_for_peers
         )
     except api.UnavailableError:
         return [replace(device, is_permitted=True, lacks_rollback=True) for device in devices]
+
+
+async def _select_devices(
+    reader: ArchiveReader, service: DeviceService, request: api.SelectDevices
+) -> DevicePage:
+    candidates = None
+    if (request.labels or request.revoked_only) and not request.quarantined_only:
+        with contextlib.suppress(api.UnavailableError):
+            candidates = await service.search_labels(partial(selection.search_table, request))
+    page = await reader.run_query(selection.select_devices, request, candidates)
+    if request.includes_reports:
+        return replace(page, devices=await _add_reports(service, page.devices, request.waits_for_peers))
+    return page
+
+
+async def _list_spellings(
+    reader: ArchiveReader, service: DeviceService, request: api.ListLabelSpellings
+) -> SpellingPage:
+    examples = None
+    with contextlib.suppress(api.UnavailableError):
+        examples = await service.search_labels(partial(selection.find_spelling_examples, request))
+    return await reader.run_query(selection.list_spellings, request, examples)
+
+
+async def _has_labelled_device(reader: ArchiveReader, service: DeviceService, labels: dict[str, str]) -> bool:
+    after_index: int | None = 0
+    while after_index is not None:
+        page = await _list_spellings(reader, service, api.ListLabelSpellings(labels, after_index))
+        if labels in page.spellings:
+            return True
+        after_index = page.next_agent_index
+    return False
+
+
+async def _list_devices(
+    reader: ArchiveReader, service: DeviceService, query: api.ListDevices
+) -> list[DeviceRecord]:
+    """The response has no cursor, so only the last one may be short."""
+    if len(query.labels) > api.MAX_LABEL_COUNT:
+        raise InputError(f"{len(query.labels)} labels exceed the limit of {api.MAX_LABEL_COUNT}")
+    devices: list[DeviceRecord] = []
+    after_index: int | None = query.after_agent_index
+    while after_index is not None and len(devices) < query.max_count:
+        request = api.SelectDevices(
+            query.labels, query.revoked_only, after_index, query.max_count, query.quarantined_only
+        )
+        page = await _select_devices(reader, service, request)
+        devices += (device for device in page.devices if query.labels.items() <= device.labels.items())
+        after_index = page.next_agent_index
+    return await _add_reports(service, devices[: query.max_count], not query.after_agent_index)
 
 
 async def answer_device_request(
@@ -79,10 +119,12 @@ async def answer_device_request(
         max_count = request.max_device_count
         if max_count is not None and await reader.run_query(Archive.count_enrolled_agents) > max_count:
             raise InputError(f"the fleet has over {max_count} devices; `rollout show` counts them")
-        selection = StopSelection(request.stop_index, request.stop_labels) if request.stop_index else None
-        return await service.run_query(partial(summarize_rollout, selection=selection))
+        if max_count is not None:  # `rollout set` is waiting, and does not need the counts
+            await service.search_labels(lambda _: None, _OPTIONAL_COUNT_TIMEOUT_SECONDS)
+        stop = StopSelection(request.stop_index, request.stop_labels) if request.stop_index else None
+        return await service.run_query(partial(summarize_rollout, selection=stop))
     if isinstance(request, api.HasLabelledDevice):
-        return await service.has_labelled_device(request.labels)
+        return await _has_labelled_device(reader, service, request.labels)
     if isinstance(request, api.ListRolloutDevices):
         return await service.run_query(partial(_list_rollout_devices, request), not request.after_agent_index)
     if isinstance(request, api.CountKeyReach):
@@ -100,4 +142,11 @@ async def answer_device_request(
             )
         )
         return await reader.run_query(list_suspects, request, *reports)
-    return await _query_devices(reader, service, request)
+    if isinstance(request, api.SelectDevices):
+        return await _select_devices(reader, service, request)
+    if isinstance(request, api.ListLabelSpellings):
+        return await _list_spellings(reader, service, request)
+    if isinstance(request, api.ListDevices):
+        return await _list_devices(reader, service, request)
+    devices = await reader.run_query(find_devices_by_name, request.names)
+    return await _add_reports(service, devices) if isinstance(request, api.FindDevices) else devices

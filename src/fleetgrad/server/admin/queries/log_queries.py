@@ -1,9 +1,10 @@
 """Read-only queries about the log, its versions and its audit trail."""
 
 import datetime
+import time
 from collections import Counter
-from itertools import islice
-from typing import get_args
+from collections.abc import Iterable, Iterator
+from typing import TypeVar, get_args
 
 import msgspec
 
@@ -20,9 +21,42 @@ from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin import api, documents
 from fleetgrad.storage.archive import Archive
 
+Item = TypeVar("Item")
+
 _MAX_PAGE_BYTES = 4 << 20
+_MAX_READ_BYTES, _MAX_READ_SECONDS = 32 << 20, 2.0
+"""A page of summaries ends once it has read this much, or for this long."""
 _ENTRIES_PER_READ = 16
 _NAMES_PER_DESCRIPTION = 3
+_UNAUDITED_TYPES = (entries.JobPart, entries.FormatUpgrade, entries.FirmwareRecord)
+
+
+class _DeviceName(msgspec.Struct, array_like=True, gc=False):
+    name: str
+
+
+class _EnrolmentOutline(entries.Enrolment, frozen=True, tag="enrolment"):
+    """Skipping the keys and labels makes the decoding, which holds the GIL, several times faster."""
+
+    devices: list[_DeviceName]  # type: ignore[assignment]
+
+
+class _EntryOutline(Entry, frozen=True):
+    body: _EnrolmentOutline
+
+
+_OUTLINE_DECODER = msgspec.msgpack.Decoder(_EntryOutline)
+
+
+def _take_page(sized_items: Iterable[tuple[Item, int]], max_count: int) -> list[Item]:
+    """`sized_items` pairs each item with the bytes that were read for it."""
+    page, byte_count, deadline = [], 0, time.monotonic() + _MAX_READ_SECONDS
+    for item, size in sized_items:
+        page.append(item)
+        byte_count += size
+        if len(page) == max_count or byte_count >= _MAX_READ_BYTES or time.monotonic() > deadline:
+            break
+    return page
 
 
 def format_time(unix_time: float) -> str:
@@ -51,6 +85,11 @@ def _get_policy(archive: Archive, version: int) -> documents.PolicyDocument:
 
 
 def _read_entry_page(archive: Archive, first_index: int, max_count: int) -> list[bytes]:
+    """A page ends with a pruned partition, so it needs at most one download."""
+    if first_index < archive.first_index:
+        partition_index = archive.partitions.find_partition(lambda p: p.head_index >= first_index)
+        end_index = archive.partitions.get_partition(partition_index).head_index + 1
+        max_count = min(max_count, end_index - first_index)
     page: list[bytes] = []
     byte_count = 0
     while byte_count < _MAX_PAGE_BYTES and (count := min(max_count - len(page), _ENTRIES_PER_READ)):
@@ -104,12 +143,12 @@ def _summarize_version(archive: Archive, entry: Entry) -> documents.VersionSumma
     )
 
 
-def _list_versions(archive: Archive, max_version: int, max_count: int) -> list[documents.VersionSummary]:
-    summaries: list[documents.VersionSummary] = []
-    while max_version >= 0 and len(summaries) < max_count:
-        summaries.append(_summarize_version(archive, archive.entries.find_latest_version_entry(max_version)))
-        max_version = summaries[-1].version - 1
-    return summaries
+def _iterate_versions(archive: Archive, max_version: int) -> Iterator[tuple[documents.VersionSummary, int]]:
+    while max_version >= 0:
+        entry = archive.entries.find_latest_version_entry(max_version)
+        summary = _summarize_version(archive, entry)
+        yield summary, len(entries.encode_entry(entry))
+        max_version = summary.version - 1
 
 
 def _get_version(archive: Archive, version: int) -> documents.VersionDetails:
@@ -149,9 +188,7 @@ def is_audited(body: entries.EntryBody) -> bool:
     """A job's upload, and a replica's own migrations and records, are no operator's decision."""
     is_migration = isinstance(body, entries.JobUpdate) and body.is_migration and not body.changes
     is_migration |= isinstance(body, entries.RepositoryChange) and body.is_automatic
-    return not (
-        isinstance(body, entries.JobPart | entries.FormatUpgrade | entries.FirmwareRecord) or is_migration
-    )
+    return not (isinstance(body, _UNAUDITED_TYPES) or is_migration)
 
 
 def _describe_agents(archive: Archive, agent_indexes: list[int]) -> str:
@@ -237,6 +274,17 @@ def describe_entry(archive: Archive, entry: Entry) -> documents.AdminEntry:
     )
 
 
+def _iterate_audit(archive: Archive, max_index: int) -> Iterator[tuple[documents.AdminEntry, int]]:
+    for record in archive.entries.admin_index.iterate_records(archive.state):
+        if record.entry_index > max_index or record.has_body_type(_UNAUDITED_TYPES):
+            continue
+        data = archive.entries.read_admin_entry(record)
+        is_enrolment = record.has_body_type((entries.Enrolment,))
+        entry = _OUTLINE_DECODER.decode(memoryview(data)[1:]) if is_enrolment else entries.decode_entry(data)
+        if is_audited(entry.body):
+            yield describe_entry(archive, entry), len(data)
+
+
 def answer_log_query(archive: Archive, query: api.LogQuery) -> object:
     def resolve_version(version: int | None) -> int:
         return archive.state.version if version is None else version
@@ -259,11 +307,9 @@ def answer_log_query(archive: Archive, query: api.LogQuery) -> object:
         case api.ReadEntries():
             return _read_entry_page(archive, query.first_index, query.max_count)
         case api.ListVersions():
-            return _list_versions(archive, resolve_version(query.max_version), query.max_count)
+            return _take_page(_iterate_versions(archive, resolve_version(query.max_version)), query.max_count)
         case api.GetVersion():
             return _get_version(archive, resolve_version(query.version))
         case api.ListAdminEntries():
             max_index = archive.head_index if query.max_index is None else query.max_index
-            admin_entries = archive.entries.iterate_admin_entries(max_index=max_index)
-            admin_entries = (entry for entry in admin_entries if is_audited(entry.body))
-            return [describe_entry(archive, entry) for entry in islice(admin_entries, query.max_count)]
+            return _take_page(_iterate_audit(archive, max_index), query.max_count)

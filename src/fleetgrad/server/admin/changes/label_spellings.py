@@ -1,0 +1,35 @@
+"""Refusing a device that would escape a label's share by the spelling of that label."""
+
+from collections.abc import Iterable
+
+from fleetgrad.config.labels import fold_label, fold_labels
+from fleetgrad.coordinator.entries import Device, Rollout
+from fleetgrad.coordinator.rollout import find_share, format_labels
+from fleetgrad.errors import InputError
+
+
+def check_label_spellings(rollout: Rollout | None, devices: Iterable[Device]) -> None:
+    """Raises InputError if a device would have a lower share if spelling did not matter."""
+    if not (rollout and rollout.label_shares):
+        return
+    shares = [(fold_labels(share.labels), share) for share in rollout.label_shares]
+    named_labels = frozenset().union(*(labels for labels, _ in shares))
+    checked_labels = {frozenset[tuple[str, str]]()}
+    named_values = {value for _, value in named_labels}
+    for device in devices:
+        labels = frozenset(
+            label
+            for label in device.labels.items()
+            if (label[1].lower() in named_values or not label[1].isascii())
+            and fold_label(label) in named_labels
+        )
+        if labels in checked_labels:
+            continue
+        checked_labels.add(labels)
+        folded_labels = fold_labels(dict(labels))
+        share = next((share for share_labels, share in shares if share_labels <= folded_labels), None)
+        if share and share.fraction < find_share(rollout, device.labels).fraction:
+            raise InputError(
+                f"name={device.name!r} has the labels {format_labels(dict(labels))}, and would escape the "
+                f"share {share.fraction:g} of {format_labels(share.labels)}; use that spelling"
+            )

@@ -1,0 +1,165 @@
+"""A selection is complete or its command fails, whatever the pages' sizes and the labels' letter case."""
+
+import asyncio
+import os
+import random
+
+import pytest
+
+from fleetgrad.coordinator.entries import Device, Enrolment
+from fleetgrad.coordinator.rollout import find_share
+from fleetgrad.errors import FleetgradError, InputError
+from fleetgrad.server import admin_client
+from fleetgrad.server.admin import api
+from fleetgrad.server.admin.client.transport import UnknownRequestError
+from fleetgrad.server.admin.queries import log_queries, selection
+from fleetgrad.server.admin.queries.device_requests import answer_device_request
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.devices.table import DeviceTable
+from fleetgrad.storage.archive import DamagedArchiveError
+from tests.server.operator_harness import ArchiveCluster
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    return ArchiveCluster(tmp_path, monkeypatch)
+
+
+def enrol_devices(cluster, site_by_name):
+    cluster.append_body(Enrolment([Device(n, os.urandom(32), {"site": s}) for n, s in site_by_name.items()]))
+
+
+def list_fractions(cluster, *sites):
+    return [find_share(cluster.archive.state.rollout, {"site": site}).fraction for site in sites]
+
+
+class RacingTable:
+    """A table that is unavailable at random. After each search, devices that it found lose their label."""
+
+    def __init__(self, cluster, seed):
+        self._table = DeviceTable(cluster.root / "table", "", "replica-0", {"replica-0": 0})
+        self._cluster, self._rng, self.relabelled_names = cluster, random.Random(seed), set()
+        cluster.intercept = self._intercept
+
+    def _intercept(self, request, answer):
+        if isinstance(request, api.DeviceQuery):
+            return asyncio.run(answer_device_request(self._cluster, self, request))
+        return answer(request)
+
+    async def search_labels(self, search):
+        if self.relabelled_names and self._rng.random() < 0.3:
+            raise api.UnavailableError("the device table is catching up with the log")
+        self._table.follow_log(self._cluster.archive)
+        result = search(self._table.permissions)
+        indexes = getattr(result, "candidates", result).agent_indexes
+        if names := [f"d{index}" for index in indexes[: self._rng.choice([1, 100])]]:
+            enrol_devices(self._cluster, dict.fromkeys(names, "other"))
+            self.relabelled_names.update(names)
+        return result
+
+    async def run_query(self, query, waits_for_peers):
+        raise api.UnavailableError("the device table is catching up with the log")
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("command", ["revoke", "quarantine", "list", "exclude", "list_as_0_8"])
+def test_every_device_that_keeps_its_label_is_selected(cluster, monkeypatch, command, seed):
+    for name in ("MAX_TABLE_ROW_COUNT", "MAX_SCANNED_ROW_COUNT", "MAX_VERIFIED_ROW_COUNT"):
+        monkeypatch.setattr(selection, name, 17)
+    monkeypatch.setattr(admin_client, "_FIRST_STOP_PAGE_SIZE", 3)
+    choices = ["north", "south"] + ["North", "NORTH"] * (command != "list_as_0_8")
+    sites = {f"d{i}": site for i, site in enumerate(random.Random(seed).choices(choices, k=150), 1)}
+    enrol_devices(cluster, sites)
+    table, client = RacingTable(cluster, seed), AdminClient(cluster.operators[0])
+    if command == "list":
+        names = {device.name for device in client.iterate_devices({"site": "north"}, page_size=4)}
+    elif command == "list_as_0_8":
+        page = table._intercept(api.ListDevices({"site": "north"}, False, 0, 12), None)
+        names, sites = {device.name for device in page}, dict(list(sites.items())[: page[-1].agent_index])
+        assert len(page) == 12
+    elif command == "exclude":
+        cluster.run_command("rollout", "set", 0, "--label", "site=north")
+        names = {name for name, site in sites.items() if list_fractions(cluster, site) == [0]}
+    else:
+        cluster.run_command("agents", command, "--label", "site=north")
+        indexes = cluster.archive.find_revoked(range(1, 151)) | cluster.archive.list_quarantined()
+        names = {f"d{index}" for index in indexes}
+    expected = {name for name, site in sites.items() if site != "south"}
+    assert table.relabelled_names and expected - table.relabelled_names <= names <= expected
+
+
+def test_mass_revocation_begins_before_its_search_ends(cluster, monkeypatch):
+    monkeypatch.setattr(admin_client, "_FIRST_STOP_PAGE_SIZE", 2)
+    enrol_devices(cluster, dict.fromkeys("abcde", "north"))
+    requests = []
+    cluster.intercept = lambda request, answer: requests.append(type(request)) or answer(request)
+    assert cluster.run_command("agents", "revoke", "--label", "site=north")["revoked_count"] == 5
+    assert requests[:4] == [api.SelectDevices, api.GetHeadIndex, api.RevokeDevices, api.SelectDevices]
+
+
+def test_revocation_fails_if_a_damaged_row_may_have_the_label(cluster):
+    enrol_devices(cluster, dict.fromkeys("abc", "north"))
+    cluster.archive.connection.execute(
+        """UPDATE agents SET labels_json = '{"site":"oorth"}' WHERE name = 'b'"""
+    )
+    with pytest.raises(DamagedArchiveError):
+        cluster.run_command("agents", "revoke", "--label", "site=north")
+    assert cluster.archive.find_revoked([1, 2, 3]) == {1, 3}
+
+
+def test_short_page_does_not_end_the_audit_or_the_versions(cluster, monkeypatch):
+    for name in "abcd":
+        enrol_devices(cluster, {name: "north"})
+        cluster.commit_version()
+    client = AdminClient(cluster.operators[0])
+    expected_entries, expected_versions = client.list_admin_entries(99), client.list_versions(99)
+    monkeypatch.setattr(log_queries, "_MAX_READ_BYTES", 1)
+    assert len(cluster.answer_request(api.ListAdminEntries(None, 99))) == 1
+    assert len(cluster.answer_request(api.ListVersions(None, 99))) == 1
+    assert [entry.details for entry in expected_entries[:4]] == list("dcba") and len(expected_versions) == 5
+    for count in (1, 3, 99):
+        assert client.list_admin_entries(count) == expected_entries[:count]
+        assert client.list_versions(count) == expected_versions[:count]
+
+
+def test_share_of_a_label_applies_to_each_spelling_and_no_new_spelling_escapes(cluster):
+    cluster.run_command("agents", "enrol", cluster.write_devices({"a": "north", "b": "North", "c": "south"}))
+    cluster.run_command("rollout", "set", 1)
+    cluster.run_command("rollout", "set", 0, "--label", "site=nORTH")
+    assert list_fractions(cluster, "north", "North", "south") == [0, 0, 1]
+    path = cluster.write_devices({"d": "NORTH"})
+    with pytest.raises(InputError, match="'d' has the labels site=NORTH, and would escape the share 0 of"):
+        cluster.run_command("agents", "enrol", path)
+    cluster.run_command("agents", "enrol", cluster.write_devices({"e": "North", "f": "South"}))
+    cluster.run_command("rollout", "set", 1, "--label", "site=north")
+    assert list_fractions(cluster, "north", "North", "nORTH") == [1, 1, 1]
+    cluster.run_command("agents", "enrol", path)
+
+
+def test_mistyped_label_fails_after_a_stop_and_before_any_other_change(cluster):
+    enrol_devices(cluster, {"a": "north"})
+    head_index = cluster.archive.head_index
+    with pytest.raises(InputError, match=r"no device has the labels site=nroth$"):
+        cluster.run_command("rollout", "set", 1, "--label", "site=nroth")
+    assert cluster.archive.head_index == head_index
+    with pytest.raises(InputError, match="site=nroth; the share is committed, but stops no device"):
+        cluster.run_command("rollout", "set", 0, "--label", "site=nroth")
+    assert list_fractions(cluster, "nroth") == [0]
+    cluster.run_command("rollout", "set", 1, "--label", "site=nroth")
+    cluster.run_command("rollout", "set", 1)
+    assert cluster.archive.state.rollout.label_shares == ()
+
+
+@pytest.mark.parametrize("error_type", [api.UnavailableError, UnknownRequestError])
+def test_stop_is_committed_although_its_label_cannot_be_checked(cluster, error_type):
+    def refuse_request(request, answer):
+        raise error_type("no replica served")
+
+    enrol_devices(cluster, {"a": "north"})
+    with cluster.intercept_once(api.ListLabelSpellings, refuse_request):
+        if error_type is UnknownRequestError:
+            cluster.run_command("rollout", "set", 0, "--label", "site=north")
+        else:
+            with pytest.raises(FleetgradError, match="site=north is committed, but devices with another"):
+                cluster.run_command("rollout", "set", 0, "--label", "site=north")
+    assert list_fractions(cluster, "north") == [0]
