@@ -181,3 +181,30 @@ def test_confirmed_entries_survive_races_of_copies_and_takeovers(seed):
     for _ in range(80):
         run_step()
     assert confirmed_entries and confirmed_entries <= set(read_entries(MemoryStore(objects)))
+
+
+def test_loss_of_the_last_objects_is_named_without_a_confirmation():
+    repository, uploader, log = create_filled_repository()
+    for _ in range(2):
+        uploader.upload_segment(log.append_entry())
+    for sequence in (5, 4):
+        del repository.store.objects[format_key(sequence)]
+        with pytest.raises(DamagedRepositoryError, match=format_key(sequence)):
+            read_entries(repository.store)
+
+
+def test_backlog_passes_a_link_on_which_large_writes_time_out():
+    class SlowStore(MemoryStore):
+        def create_object(self, key, data):
+            if len(data) > 300_000:
+                raise UnreachableRepositoryError("injected timeout")
+            return super().create_object(key, data)
+
+    repository, log = create_empty_repository(SlowStore()), MemoryLog()
+    uploader = Uploader(repository, 0, DEPLOYMENT)
+    for _ in range(100):
+        log.append_entry(bytes(50_000))
+    for _ in range(50):
+        with contextlib.suppress(UnreachableRepositoryError):
+            uploader.upload_segment(log)
+    assert read_entries(repository.store) == log.entries

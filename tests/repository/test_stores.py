@@ -1,5 +1,8 @@
+import os
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext
+from pathlib import Path
 
 import pytest
 
@@ -71,3 +74,24 @@ def test_log_object_does_not_recreate_an_absent_directory(tmp_path):
     with pytest.raises(UnreachableRepositoryError):
         open_store(str(tmp_path / "mount")).create_object("log/0", b"")
     assert not list(tmp_path.iterdir())
+
+
+@pytest.mark.parametrize("may_change_owner", [True, False])
+def test_object_gets_the_owner_of_the_repository_or_is_refused(tmp_path, monkeypatch, may_change_owner):
+    def read_status(path, read=Path.stat, **options):
+        status = read(path, **options)
+        return os.stat_result((*status[:4], 12345, 54321, *status[6:])) if path == descriptor_path else status
+
+    def change_owner(path, *ids, **_):
+        if not may_change_owner:
+            raise PermissionError
+        owners[os.stat(path).st_ino] = ids
+
+    store, owners, descriptor_path = open_store(str(tmp_path)), {}, tmp_path / "repository.json"
+    store.create_object(descriptor_path.name, b"")
+    monkeypatch.setattr(Path, "stat", read_status)
+    monkeypatch.setattr(os, "chown", change_owner)
+    with nullcontext() if may_change_owner else pytest.raises(UnreachableRepositoryError, match="uid=12345"):
+        store.create_object("log/0/fence", b"")
+    new_owners = [owners.get(path.stat().st_ino) for path in tmp_path.rglob("*") if path != descriptor_path]
+    assert new_owners == [(12345, 54321)] * (3 if may_change_owner else 0)

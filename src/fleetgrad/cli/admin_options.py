@@ -30,6 +30,12 @@ DirectoryOption = Annotated[
 LimitOption = Annotated[int, typer.Option("--limit", min=1, max=10_000, help="The most rows to print.")]
 ReasonOption = Annotated[str, typer.Option("--reason", help="Stored in the audit trail.")]
 ReplicasOption = Annotated[int | None, typer.Option(help="3 or 5. Default: 3, or the number of hosts.")]
+HostsOption = Annotated[
+    str | None, typer.Option(help="Comma-separated DNS names or IP addresses. Default: this machine.")
+]
+BasePortOption = Annotated[
+    int | None, typer.Option(help="The first port on each host. Default: 7400, or free ports locally.")
+]
 GatewayWorkersOption = Annotated[int | None, typer.Option(help="Gateway processes per replica. Default: 1.")]
 
 
@@ -56,22 +62,15 @@ def print_recovery_key_note(path: Path, url: str) -> None:
 
 def _parse_address_options(
     replicas: ReplicasOption = None,
-    hosts: Annotated[
-        str | None, typer.Option(help="Comma-separated DNS names or IP addresses. Default: this machine.")
-    ] = None,
-    base_port: Annotated[
-        int | None, typer.Option(help="The first port on each host. Default: 7400, or free ports locally.")
-    ] = None,
+    hosts: HostsOption = None,
+    base_port: BasePortOption = None,
     gateway_workers: GatewayWorkersOption = None,
 ) -> list[ReplicaEndpoints]:
     return plan_addresses(split_hosts(hosts), replicas, base_port, gateway_workers)
 
 
-def add_address_options(command: Callable[..., None], has_default: bool = True) -> Callable[..., None]:
-    """Replace the first parameter of `command` with the options that choose a new cluster's addresses.
-
-    Unless `has_default`, `command` gets no addresses if none of the options is given.
-    """
+def add_address_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Replace the first parameter of `command` with the options that choose a new cluster's addresses."""
     address_parameters = inspect.signature(_parse_address_options).parameters
     _, *own_parameters = inspect.signature(command).parameters.values()
     parameters = [*own_parameters, *address_parameters.values()]
@@ -79,8 +78,7 @@ def add_address_options(command: Callable[..., None], has_default: bool = True) 
     @functools.wraps(command)
     def run_command(**options: Any) -> None:
         values = [options.pop(name) for name in address_parameters]
-        is_chosen = has_default or any(value is not None for value in values)
-        command(_parse_address_options(*values) if is_chosen else [], **options)
+        command(_parse_address_options(*values), **options)
 
     vars(run_command)["__signature__"] = inspect.Signature(parameters)
     run_command.__annotations__ = {parameter.name: parameter.annotation for parameter in parameters}

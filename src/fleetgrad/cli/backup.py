@@ -1,18 +1,24 @@
 """`fleetgrad backup`: create and restore backups."""
 
 import os
-from functools import partial
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
 import typer
 
-from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption, add_address_options
+from fleetgrad.cli.admin_options import (
+    DEFAULT_DIRECTORY,
+    BasePortOption,
+    DirectoryOption,
+    GatewayWorkersOption,
+    HostsOption,
+    ReplicasOption,
+)
 from fleetgrad.cli.output import JsonOption, create_application, print_result
-from fleetgrad.config.replica import ReplicaEndpoints
 from fleetgrad.coordinator.entries import RestoreKind
 from fleetgrad.deployment import backup
+from fleetgrad.deployment.addresses import split_hosts
 from fleetgrad.errors import InputError
 from fleetgrad.repository.keys import read_recovery_key
 from fleetgrad.repository.objects import DESCRIPTOR_KEY
@@ -44,9 +50,7 @@ def _is_repository(source: str, has_recovery_key: bool) -> bool:
 
 
 @application.command("restore")
-@partial(add_address_options, has_default=False)
 def restore_backup(
-    addresses: list[ReplicaEndpoints],
     source: Annotated[str, typer.Argument(help="A repository's URL, or a backup directory.")],
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     recovery_key_path: Annotated[
@@ -87,11 +91,15 @@ def restore_backup(
         str | None,
         typer.Option("--trust-environment", help="An updated environment.name that may get a replaced key."),
     ] = None,
+    replicas: ReplicasOption = None,
+    hosts: HostsOption = None,
+    base_port: BasePortOption = None,
+    gateway_workers: GatewayWorkersOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a new cluster directory that continues a repository or a backup. Devices keep their keys.
 
-    With --take-over, the addresses default to those of the old cluster.
+    With --take-over, each option for the addresses defaults to the value of the old cluster.
     """
     from fleetgrad.deployment import restore  # imports SciPy, which a backup does not need
 
@@ -104,12 +112,13 @@ def restore_backup(
     request = restore.RestoreRequest(
         directory.absolute(),
         RestoreKind.TAKEOVER if takes_over else RestoreKind.TEST if is_test else RestoreKind.COPY,
-        tuple(addresses),
+        (),
         replaces_server_key,
         trusted_environment_name,
         new_repository_url,
         min_version,
         abandons_forks,
+        restore.AddressOptions(split_hosts(hosts), replicas, base_port, gateway_workers),
     )
     if not _is_repository(source, recovery_key_path is not None):
         recovery_key = read_recovery_key(recovery_key_path) if recovery_key_path else None

@@ -29,6 +29,7 @@ class StagedCluster:
     def __init__(self, layout: ClusterLayout, final_directory: Path) -> None:
         self.layout = layout
         self._final_directory = final_directory
+        self.uses_recovery_key = False
         path = layout.recovery_key_path
         self._recovery_key = keys.read_recovery_key(path) if path.exists() else keys.create_recovery_key()
 
@@ -39,7 +40,7 @@ class StagedCluster:
         self, url: str | None, server_private_key: bytes, deployment: Deployment
     ) -> RepositoryLink:
         path = self.layout.recovery_key_path
-        is_repeated = path.exists()
+        is_repeated, self.uses_recovery_key = path.exists(), True
         write_file_durably(path, keys.encode_recovery_key(self._recovery_key))
         public_key, secrets = derive_public_key(self._recovery_key), Secrets(server_private_key)
         try:
@@ -80,7 +81,9 @@ def stage_cluster(directory: Path) -> Iterator[StagedCluster]:
         _check_is_empty(directory)  # the previous holder of the lock may have renamed the locked directory
         try:
             _remove_contents(layout.directory, layout.recovery_key_path)
-            yield StagedCluster(layout, directory)
+            yield (staging := StagedCluster(layout, directory))
+            if not staging.uses_recovery_key:  # a takeover must not inherit the key of a failed fork
+                layout.recovery_key_path.unlink(missing_ok=True)
             layout.directory.rename(directory)
         except BaseException:
             _remove_contents(layout.directory, layout.recovery_key_path)

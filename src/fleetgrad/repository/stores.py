@@ -12,6 +12,7 @@ from urllib.parse import unquote
 from fleetgrad.durability import create_directory_durably, sync_path
 from fleetgrad.errors import InputError
 from fleetgrad.repository.errors import UnreachableRepositoryError
+from fleetgrad.repository.objects import DESCRIPTOR_KEY
 from fleetgrad.repository.s3_store import S3_PREFIX, S3Store
 
 _SCHEME_PATTERN = re.compile(r"([A-Za-z][A-Za-z0-9+.-]*):/|(s3):", re.IGNORECASE)
@@ -89,13 +90,28 @@ class DirectoryStore:
         self.url = url
         self._root = Path(url)
 
+    def _inherit_owner(self, path: Path) -> None:
+        """Only its owner can read an object, and the replicas must read the fence of another user."""
+        with contextlib.suppress(FileNotFoundError):
+            expected = (self._root / DESCRIPTOR_KEY).stat()
+            if path.stat().st_uid != expected.st_uid:
+                try:
+                    os.chown(path, expected.st_uid, expected.st_gid, follow_symlinks=False)
+                except PermissionError as error:
+                    raise PermissionError(
+                        f"only its owner, uid={expected.st_uid}, or root may write it"
+                    ) from error
+
     def create_object(self, key: str, data: bytes) -> bool:
         path = self._root / key
         with _report_errors(self.url, OSError):
-            if path.parent != self._root:
-                self._root.stat()  # only a top-level object creates the root, which may be an absent mount
-            create_directory_durably(path.parent)
-            with tempfile.NamedTemporaryFile(dir=path.parent, prefix=".partial-") as file:
+            if path.parent == self._root:  # no other object creates the root, which may be an absent mount
+                create_directory_durably(self._root)
+            with tempfile.NamedTemporaryFile(dir=self._root, prefix=".partial-") as file:
+                self._inherit_owner(Path(file.name))
+                for directory in reversed(Path(key).parents[:-1]):
+                    create_directory_durably(self._root / directory)
+                    self._inherit_owner(self._root / directory)
                 file.write(data)
                 file.flush()
                 os.fsync(file.fileno())

@@ -8,12 +8,14 @@ A snapshot stands for the entries that the local log has pruned, which an earlie
 from collections.abc import Callable
 from typing import Protocol
 
-from fleetgrad.repository.errors import DamagedRepositoryError, FencedError
+from fleetgrad.repository.errors import DamagedRepositoryError, FencedError, UnreachableRepositoryError
 from fleetgrad.repository.log import Repository
 from fleetgrad.repository.objects import Deployment, LogObject, create_skip, create_successor, format_key
 
 MAX_SEGMENT_BYTES = 4 << 20
 """A segment ends with the entry that reaches this size."""
+_MIN_SEGMENT_BYTES = 32 << 10
+"""A failed write halves the size down to this, so that a slow link still delivers each segment in time."""
 _READ_ENTRY_COUNT = 16
 _MAX_FOLLOWED_COUNT = 8
 """After this many objects of other uploaders, listing the store is faster than reading each."""
@@ -31,13 +33,15 @@ class LocalLog(Protocol):
         """Return None if the entry after `index` is pruned."""
 
 
-def _read_segment_entries(log: LocalLog, first_index: int, last_index: int) -> tuple[bytes, ...]:
+def _read_segment_entries(
+    log: LocalLog, first_index: int, last_index: int, max_bytes: int
+) -> tuple[bytes, ...]:
     entries, byte_count = list[bytes](), 0
     for index in range(first_index, last_index + 1, _READ_ENTRY_COUNT):
         for data in log.read_entries(index, min(_READ_ENTRY_COUNT, last_index - index + 1)):
             entries.append(data)
             byte_count += len(data)
-            if byte_count >= MAX_SEGMENT_BYTES:
+            if byte_count >= max_bytes:
                 return tuple(entries)
     return tuple(entries)
 
@@ -63,6 +67,8 @@ class Uploader:
         self._epoch = epoch
         self.deployment = deployment
         self._head: LogObject | None = None
+        self._is_head_witnessed = False
+        self._segment_bytes = MAX_SEGMENT_BYTES
 
     def _read_head(self) -> LogObject:
         repository, head = self._repository, self._head
@@ -96,25 +102,36 @@ class Uploader:
         if local_hash and self._read_stored_hash(index, head) not in (local_hash, None):
             raise FencedError(f"repository={url} has another entry at {index=}, from a copy of this cluster")
         self.is_last_writer &= head is self._head
-        self._head, self.stored_index = head, index
+        self._head, self.stored_index, self._is_head_witnessed = head, index, False
+
+    def _append_object(self, segment: LogObject) -> LogObject:
+        try:
+            head = self._repository.append_object(segment)
+        except UnreachableRepositoryError:
+            self._segment_bytes = max(self._segment_bytes // 2, _MIN_SEGMENT_BYTES)
+            raise
+        self._segment_bytes = min(self._segment_bytes + _MIN_SEGMENT_BYTES, MAX_SEGMENT_BYTES)
+        return head
 
     def upload_segment(self, log: LocalLog, last_index: int | None = None) -> bool:
-        """Write at most one object. Return whether `last_index`, by default the log's head, is stored."""
+        """Write at most one log object. Return whether `last_index`, by default the log's head, is stored."""
         last_index = log.head_index if last_index is None else last_index
         head = self._read_head()
         self._accept_head(head, log, last_index)
         if head.head_index < last_index:
             if log.find_hash(head.head_index):
-                entries = _read_segment_entries(log, head.head_index + 1, last_index)
+                entries = _read_segment_entries(log, head.head_index + 1, last_index, self._segment_bytes)
                 segment = create_successor(head, self.deployment, entries)
             else:
                 assert self._upload_snapshot is not None
                 segment = create_skip(head, self.deployment, *self._upload_snapshot())
             if not self.is_last_writer:
                 self._repository.store.sync_object(head.key)
-            head = self._repository.append_object(segment)
+            head = self._append_object(segment)
             self._accept_head(head, log, last_index)
             self.is_last_writer = head is segment
+            if self.is_last_writer:  # otherwise nothing would reveal the loss of the last objects
+                self.confirm_upload()
         return self.stored_index == last_index
 
     def has_stored_entry(self, log: LocalLog, index: int) -> bool:
@@ -134,12 +151,14 @@ class Uploader:
     def confirm_upload(self) -> int:
         """Return an index through which a restore either has the log, or names a missing object."""
         assert self._head is not None
-        self._repository.create_witness(self._head)
+        if not self._is_head_witnessed:
+            self._repository.create_witness(self._head)
+            self._is_head_witnessed = True
         return self.stored_index
 
-    def upload_log(self, log: LocalLog, confirms: bool = True) -> int:
+    def upload_log(self, log: LocalLog) -> int:
         """Store the log through its current head, and return that index."""
         last_index = log.head_index
         while not self.upload_segment(log, last_index):
             pass
-        return self.confirm_upload() if confirms else last_index
+        return self.confirm_upload()

@@ -1,5 +1,6 @@
 """`backup restore PATH`: later changes are kept or named, and no version is reused."""
 
+import contextlib
 import re
 import shutil
 import time
@@ -8,9 +9,13 @@ from pathlib import Path
 import pytest
 
 from fleetgrad.coordinator.entries import Fenced
+from fleetgrad.deployment import backup
 from fleetgrad.errors import InputError
-from fleetgrad.repository.errors import FencedError, RepositoryError
-from tests.deployment.restore.harness import lose_repository, read_files
+from fleetgrad.repository.errors import FencedError, RepositoryError, UnreachableRepositoryError
+from fleetgrad.repository.stores import DirectoryStore
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.storage.archive import Archive
+from tests.deployment.restore.harness import lose_repository, read_files, suspend_repository
 
 
 @pytest.mark.parametrize("options", [["--allow-running-original"], ["--take-over"]])
@@ -198,3 +203,42 @@ def test_backup_is_never_written_to_a_url(cluster, monkeypatch, url):
     with pytest.raises(InputError, match=re.escape("not a URL")):
         cluster.run_command("backup", "create", url)
     assert list(cluster.root.glob("*:")) == []
+
+
+@pytest.mark.parametrize("unix_time", [60.0, 1_735_689_601.0])
+def test_forks_on_two_machines_with_an_early_clock_get_distinct_versions(cluster, monkeypatch, unix_time):
+    lose_repository(cluster)
+    backup_directory, versions = cluster.create_backup(), []
+    monkeypatch.setattr(time, "time", lambda: unix_time)
+    for _ in range(2):
+        shutil.rmtree(cluster.root / "state", ignore_errors=True)
+        versions.append(cluster.restore_backup(backup_directory, "--fork")["version"])
+    assert versions[0] != versions[1] and min(versions) >= 2**42
+
+
+@pytest.mark.parametrize("option", ["--allow-running-original", "--take-over"])
+def test_only_a_successor_of_production_extends_its_backup(cluster, option):
+    backup_directory = cluster.create_backup()
+    cluster.run_command("agents", "revoke", "a")
+    cluster.restore_repository(option)
+    with contextlib.closing(Archive(backup_directory / backup.ARCHIVE_FILE)) as archive:
+        expected_hash = cluster.archive.head_hash if option == "--take-over" else archive.head_hash
+        with (
+            contextlib.nullcontext()
+            if option == "--take-over"
+            else pytest.raises(InputError, match="another cluster")
+        ):
+            backup._copy_new_entries(AdminClient(cluster.operators[0]), archive)
+        assert archive.head_hash == expected_hash
+
+
+def test_takeover_after_a_failed_fork_has_no_recovery_key(cluster, monkeypatch):
+    def refuse_write(*_):
+        raise UnreachableRepositoryError("injected outage")
+
+    backup_directory, directory = cluster.create_backup(), cluster.root / "restored"
+    with monkeypatch.context() as patch, suspend_repository(cluster), pytest.raises(RepositoryError):
+        patch.setattr(DirectoryStore, "create_object", refuse_write)
+        cluster.restore_backup(backup_directory, "--fork", directory=directory)
+    cluster.take_over(directory=directory)
+    assert not list(directory.rglob("recovery.key"))

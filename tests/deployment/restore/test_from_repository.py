@@ -286,3 +286,23 @@ def test_running_cluster_of_four_replicas_is_taken_over(cluster, monkeypatch):
     cluster.run_command("agents", "revoke", "a")
     assert "other loopback ports" in cluster.take_over()["warning"]
     assert len(load_endpoints(cluster.directory).replicas) == 3
+
+
+@pytest.mark.parametrize(
+    ("options", "hosts", "base_port", "worker_count"),
+    [
+        (["--gateway-workers", 3], "abc", 9000, 3),
+        (["--replicas", 3], "abc", 9000, 2),
+        (["--base-port", 9100], "abc", 9100, 2),
+        (["--hosts", "a,b,d"], "abd", 9000, 2),
+    ],
+)
+def test_takeover_changes_only_the_addresses_that_an_option_names(
+    cluster, monkeypatch, options, hosts, base_port, worker_count
+):
+    monkeypatch.setattr(staging, "find_running_replica", lambda *_: "")
+    cluster.take_over("--hosts", "a,b,c", "--base-port", 9000, "--gateway-workers", 2)
+    cluster.take_over(*options)
+    assert cluster.archive.state.membership.list_addresses() == assign_addresses(
+        hosts, base_port, worker_count
+    )

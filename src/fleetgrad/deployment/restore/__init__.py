@@ -5,8 +5,9 @@ by the entries of `coordinator.restore`. After a takeover, that prefix is all th
 Every restore that devices accept is a takeover, unless the operator asks for a fork (`repository.forks`).
 """
 
+from fleetgrad.deployment.restore.address_options import AddressOptions
 from fleetgrad.deployment.restore.from_backup import restore_backup
 from fleetgrad.deployment.restore.from_repository import restore_repository
 from fleetgrad.deployment.restore.request import RestoreReport, RestoreRequest
 
-__all__ = ["RestoreReport", "RestoreRequest", "restore_backup", "restore_repository"]
+__all__ = ["AddressOptions", "RestoreReport", "RestoreRequest", "restore_backup", "restore_repository"]

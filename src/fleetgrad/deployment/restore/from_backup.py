@@ -81,7 +81,7 @@ def restore_backup(
         if request.kind is RestoreKind.COPY:
             if log.deployment:
                 original.add_deployment(log.deployment)
-            original.check_stopped(request.addresses)
+            original.check_stopped(request.plan_new_addresses())
         receipts = read_receipts(source, receipts_directories, public_keys)
         if keeps_key and receipts.key_replacement_version > archive.state.version:
             raise create_replaced_key_error(receipts.key_replacement_version)

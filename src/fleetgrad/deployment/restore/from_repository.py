@@ -63,7 +63,7 @@ def restore_repository(store: Store, recovery_key: bytes, request: RestoreReques
             original = OriginalCluster(None, None, ())
             if source.deployment:
                 original.add_deployment(source.deployment)
-            original.check_stopped(request.addresses)
+            original.check_stopped(request.plan_new_addresses())
         restore = StagedRestore(request, archive, keys, secrets.earlier_public_keys, source)
         restore.continue_log()
         extra_files = {}

@@ -6,6 +6,8 @@ import msgspec
 
 from fleetgrad.config.replica import ReplicaEndpoints
 from fleetgrad.coordinator.entries import RestoreKind
+from fleetgrad.deployment.addresses import plan_addresses
+from fleetgrad.deployment.restore.address_options import AddressOptions
 from fleetgrad.errors import InputError
 
 
@@ -22,10 +24,16 @@ class RestoreRequest(msgspec.Struct, frozen=True):
     """A version that devices may have seen from a cluster of which the source has no record."""
     abandons_forks: bool = False
     """Permits a takeover although a fork of the log has later confirmed changes."""
+    address_options: AddressOptions = AddressOptions()
+    """They change the defaults of `addresses`."""
 
     def __post_init__(self) -> None:
         if self.kind is RestoreKind.TAKEOVER and self.new_repository_url is not None:
             raise InputError("--take-over continues the old cluster's repository; omit --repository")
+
+    def plan_new_addresses(self) -> tuple[ReplicaEndpoints, ...]:
+        """For any restore but a takeover."""
+        return self.addresses or tuple(plan_addresses(*self.address_options))
 
 
 class UnappliedChange(msgspec.Struct, frozen=True):

@@ -1,6 +1,7 @@
 """The steps that every restore shares: from a staged archive to a new cluster directory."""
 
 import contextlib
+import secrets
 import shutil
 import sqlite3
 import tempfile
@@ -14,7 +15,7 @@ from nacl.public import PrivateKey
 from fleetgrad.config.replica import is_loopback_host
 from fleetgrad.coordinator.entries import Restore, RestoreKind
 from fleetgrad.coordinator.job import read_job, read_job_entry
-from fleetgrad.coordinator.restore import create_restore_entries
+from fleetgrad.coordinator.restore import MIN_RESTORED_VERSION, create_restore_entries
 from fleetgrad.deployment.addresses import plan_addresses
 from fleetgrad.deployment.backup import ARCHIVE_FILE
 from fleetgrad.deployment.creation import create_cluster, read_repository_url
@@ -41,15 +42,19 @@ from fleetgrad.storage.snapshot_parts import create_uploader
 _CLOCK_ORIGIN_UNIX_TIME = 1_735_689_600
 _CLOCK_VERSIONS_PER_SECOND = 1 << 22
 """Versions stay below 2**53, and so exact in every JSON reader, until the year 2093."""
+_MAX_RANDOM_GAP = 1 << 36
 
 
-def _estimate_unknown_version() -> int:
+def _estimate_unknown_version(known_version: int) -> int:
     """Return a version above those of earlier forks of this log that left no record within reach.
 
     Two machines that restore identical copies without a repository share nothing but the time. This only
-    raises the version, and no other restore uses it.
+    raises the version, and no other restore uses it. A clock that is too early would give both the same
+    version, so a random gap replaces it.
     """
-    return int((time.time() - _CLOCK_ORIGIN_UNIX_TIME) * _CLOCK_VERSIONS_PER_SECOND)
+    clock_version = int((time.time() - _CLOCK_ORIGIN_UNIX_TIME) * _CLOCK_VERSIONS_PER_SECOND)
+    min_version = max(known_version, MIN_RESTORED_VERSION)
+    return clock_version if clock_version > min_version else min_version + secrets.randbelow(_MAX_RANDOM_GAP)
 
 
 @contextlib.contextmanager
@@ -176,7 +181,8 @@ class StagedRestore:
         """The repository never records substitute ports, which no device knows, for the next takeover."""
         repository, old_deployment = self._source.repository, self._source.deployment
         assert old_deployment is not None
-        addresses = self._request.addresses or old_deployment.replicas
+        options = self._request.address_options
+        addresses = self._request.addresses or options.change_addresses(old_deployment.replicas)
         recorded_deployment = replace(old_deployment, replicas=addresses)
         if replica := find_running_replica(
             old_deployment.replicas, old_deployment.replica_authority_pem, addresses
@@ -185,7 +191,8 @@ class StagedRestore:
                 f"{replica}; stop the old cluster, which is fenced only once it reads "
                 f"repository={repository.url}"
             )
-            if not self._request.addresses and all(is_loopback_host(a.host) for a in addresses):
+            is_chosen = self._request.addresses or options.hosts or options.base_port
+            if not is_chosen and all(is_loopback_host(a.host) for a in addresses):
                 replica_count = 3 if len(addresses) < 5 else 5  # the old cluster may have been growing
                 addresses = tuple(plan_addresses(None, replica_count, None, len(addresses[0].gateway_ports)))
                 self.warnings.append(
@@ -215,9 +222,10 @@ class StagedRestore:
         link, url = self._archive.state.repository, self._request.new_repository_url
         if link and url and normalize_url(url).startswith(f"{link.url}/"):
             raise InputError(f"repository={url} is inside the original's repository={link.url}")
-        self._deployment = Deployment(self._request.addresses or tuple(plan_addresses()))
-        is_fork = self._request.kind is RestoreKind.COPY
-        known_version = max(self._known_version, _estimate_unknown_version() if is_fork else 0)
+        self._deployment = Deployment(self._request.plan_new_addresses())
+        known_version = self._known_version
+        if self._request.kind is RestoreKind.COPY:
+            known_version = _estimate_unknown_version(max(known_version, self._archive.state.version))
         self._archive.append_entries(
             create_restore_entries(
                 self._archive,

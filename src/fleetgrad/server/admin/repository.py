@@ -4,8 +4,11 @@ import asyncio
 
 import aiohttp
 
-from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.config.replica import ReplicaConfig, is_loopback_host
 from fleetgrad.coordinator.state import State
+from fleetgrad.errors import InputError
+from fleetgrad.repository.stores import is_directory_url
+from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.documents import NO_ARCHIVER_DETAIL, Confirmation, RepositoryStatus
 from fleetgrad.server.archiver.client import (
     CONFIRMATION_TIMEOUT_SECONDS,
@@ -63,6 +66,28 @@ class RepositoryMonitor:
             *(peer.fetch_upload_status() for peer in peers),
         )
         return summarize_uploads(state, list(filter(None, uploads)), self._contact.read_age_seconds(state))
+
+    async def check_is_shared(self, url: str) -> None:
+        """Refuse a directory that a majority of the hosts does not see, such as an unmounted share.
+
+        Each host may have created its own repository there. Their descriptors differ, being randomized.
+        """
+        config = self._config.apply_membership(self._follower.state.membership)
+        if not is_directory_url(url) or all(is_loopback_host(replica.host) for replica in config.replicas):
+            return
+        descriptors = await asyncio.gather(*(a.fetch_descriptor(url) for a in self._list_archivers()))
+        if not descriptors[0]:
+            raise UnavailableError(f"the archiver of {config.name} cannot read repository={url}")
+        if descriptors.count(descriptors[0]) < config.majority_count:
+            names = [
+                r.name
+                for r, data in zip(config.peers, descriptors[1:], strict=True)
+                if data != descriptors[0]
+            ]
+            raise InputError(
+                f"replicas={names} do not see the directory that {config.name} created at repository={url}; "
+                "mount it at that path on every host, and start and upgrade every replica"
+            )
 
     async def _wait_for_upload(self, archiver: ArchiverClient, index: int, change_index: int) -> bool:
         """Return False if the cluster is fenced."""

@@ -270,6 +270,7 @@ class AdminService:
         if state.log_format < 2:  # it rises a few seconds after the last replica's upgrade
             raise api.UnavailableError("a repository needs log_format=2; upgrade every replica first")
         change = await asyncio.to_thread(create_repository_change, self._config, request, state)
+        await self._repository.check_is_shared(change.repository.url)
         return await self.commit_write(
             api.ChangeRepository(request.write_id, request.parent_repository_id, change, state.key_index)
         )

@@ -3,6 +3,7 @@
 import enum
 import math
 from pathlib import Path
+from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
@@ -16,6 +17,7 @@ ENTRIES_PATH = "/v1/entries"
 FILE_PATH = "/v1/file"
 UPLOAD_PATH = "/v1/upload"
 CONFIRMATION_PATH = "/v1/confirmation"
+DESCRIPTOR_PATH = "/v1/repository-descriptor"
 SERVER_KEY_PATH = "/v1/server-key"
 KEY_READINESS_PATH = "/v1/key-readiness"
 CONFIRMATION_TIMEOUT_SECONDS = 8.0
@@ -95,6 +97,11 @@ class ArchiverClient:
     async def confirm_upload(self) -> UploadStatus | None:
         url = self.url + CONFIRMATION_PATH
         return await fetch_document(self._session, url, UploadStatus, CONFIRMATION_TIMEOUT_SECONDS)
+
+    async def fetch_descriptor(self, repository_url: str, timeout_seconds: float = 3.0) -> bytes | None:
+        """Return `repository.json` as the archiver's host sees it. It is empty if that cannot read it."""
+        url = f"{self.url}{DESCRIPTOR_PATH}?{urlencode({'url': repository_url})}"
+        return await fetch_document(self._session, url, bytes, timeout_seconds)
 
     async def fetch_server_key(self, digest: str, timeout_seconds: float = 5.0) -> bytes | None:
         url = f"{self.url}{SERVER_KEY_PATH}/{digest}"

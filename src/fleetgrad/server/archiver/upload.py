@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 import math
+import random
 import sqlite3
 import time
 from collections.abc import Callable
@@ -29,11 +30,13 @@ from fleetgrad.errors import FleetgradError
 from fleetgrad.repository.errors import FencedError, UnreachableRepositoryError
 from fleetgrad.repository.forks import write_fork_record
 from fleetgrad.repository.log import open_linked_repository
+from fleetgrad.repository.objects import DESCRIPTOR_KEY
 from fleetgrad.repository.stores import open_store
 from fleetgrad.repository.uploader import Uploader
 from fleetgrad.server.archiver.client import (
     CONFIRMATION_PATH,
     CONFIRMATION_TIMEOUT_SECONDS,
+    DESCRIPTOR_PATH,
     UPLOAD_PATH,
     UploadStatus,
 )
@@ -66,6 +69,16 @@ async def _wait_for_event(event: asyncio.Event, timeout_seconds: float) -> None:
     with contextlib.suppress(TimeoutError):
         async with asyncio.timeout(timeout_seconds):
             await event.wait()
+
+
+async def _handle_descriptor(request: web.Request) -> web.Response:
+    """It reads in a thread of its own, because the mount may hang."""
+    executor, data = ThreadPoolExecutor(1, "descriptor"), None
+    with contextlib.suppress(FleetgradError):
+        future = executor.submit(open_store(request.query["url"]).read_object, DESCRIPTOR_KEY)
+        executor.shutdown(wait=False)
+        data = await asyncio.wrap_future(future)
+    return create_document_response(data or b"")
 
 
 class _UploadThread:
@@ -130,6 +143,7 @@ class UploadService:
         self._config = config
         self._archiver = archiver
         self._status = UploadStatus()
+        self._contact = RepositoryContact(config.repository_contact_path)
         self._contact_time = -math.inf
         self._attempt_start_time = math.inf
         self._closed_change_index = 0
@@ -143,17 +157,24 @@ class UploadService:
         return [
             web.get(UPLOAD_PATH, self._handle_status),
             web.get(CONFIRMATION_PATH, self._handle_confirmation),
+            web.get(DESCRIPTOR_PATH, _handle_descriptor),
         ]
 
+    def _get_contact_time(self) -> float:
+        """After a restart, that is the saved one."""
+        if self._contact_time == -math.inf and (state := self._archiver.state) and state.repository:
+            self._contact_time = get_boot_time() - self._contact.read_age_seconds(state)
+        return self._contact_time
+
     def _complete_status(self, status: UploadStatus) -> UploadStatus:
-        now, error = get_boot_time(), status.error
+        contact_time, now, error = self._get_contact_time(), get_boot_time(), status.error
         if not error and now - self._attempt_start_time > _HUNG_SECONDS:
             error = f"the repository has not answered for {now - self._attempt_start_time:.0f} s"
         return replace(
             status,
             error=error,
             fence_reason=self._fence_reason,
-            contact_age_seconds=now - self._contact_time,
+            contact_age_seconds=now - contact_time,
             closed_change_index=self._closed_change_index,
         )
 
@@ -198,7 +219,7 @@ class UploadService:
             if self._fence_reason:
                 await self._commit_fence()
             elif status.error:
-                await asyncio.sleep(_RETRY_SECONDS)
+                await asyncio.sleep(_RETRY_SECONDS * random.uniform(0.5, 1.5))
             elif not (state and link) or status.stored_index >= state.head_index:
                 await _wait_for_event(self._has_work, self._get_poll_seconds())
                 if state and not is_last_writer:  # otherwise every archiver would send every segment
@@ -282,14 +303,20 @@ class UploadService:
 
     async def _save_contacts(self) -> NoReturn:
         """A peer's contact also counts, since that peer would commit a fence that it found."""
-        contact, saved_time = RepositoryContact(self._config.repository_contact_path), -math.inf
+        saved_time = -math.inf
         while True:
-            contact_time, now, poll_seconds = self._contact_time, get_boot_time(), self._get_poll_seconds()
+            contact_time, now, poll_seconds = (
+                self._get_contact_time(),
+                get_boot_time(),
+                self._get_poll_seconds(),
+            )
+            check_time = None
             if self._status.repository_id and now - contact_time > 2 * poll_seconds:
-                for status in await asyncio.gather(*(p.fetch_upload_status() for p in self._archiver.peers)):
-                    contact_time = max(
-                        contact_time, now - status.contact_age_seconds if status else -math.inf
-                    )
-            if contact_time > saved_time + poll_seconds / 2:
-                await asyncio.to_thread(contact.save_contact, saved_time := contact_time)
+                statuses = await asyncio.gather(*(p.fetch_upload_status() for p in self._archiver.peers))
+                ages = [status.contact_age_seconds for status in statuses if status]
+                self._contact_time = max(self._contact_time, now - min(ages, default=math.inf))
+                contact_time = self._contact_time
+                check_time = now if len(ages) + 1 >= self._archiver.config.majority_count else None
+            if check_time or contact_time > saved_time + poll_seconds / 2:
+                await asyncio.to_thread(self._contact.save_contact, saved_time := contact_time, check_time)
             await asyncio.sleep(min(_RETRY_SECONDS, poll_seconds))

@@ -35,7 +35,8 @@ async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
         keys = cleanup.enter_context(contextlib.closing(KeyTable(table_path, private_key)))
         service.sessions.get_keys = keys.get_keys
         deriver = KeyDeriver(keys, follower.archive.agents, worker_index, len(address.gateway_ports))
-        service.may_grant_leases = RepositoryContact(config.repository_contact_path).may_grant_leases
+        contact = RepositoryContact(config.repository_contact_path)
+        service.may_grant_leases, service.is_lease_undecided = contact.may_grant_leases, contact.is_undecided
         udp_transport = UdpListener(config.listen_host, address.agent_udp_port)
         cleanup.callback(udp_transport.close)
         service.responder.transmit_replies = udp_transport.transmit_replies

@@ -69,6 +69,7 @@ class GatewayService:
         self._follower = follower
         self._log = log
         self.may_grant_leases: Callable[[State], bool] = lambda state: not state.fence_reason
+        self.is_lease_undecided: Callable[[State], bool] = lambda state: False
         self._gateway = Gateway(follower.archive, server_private_key, cluster_id)
         self.sessions = self._gateway.sessions
         self.responder = self._gateway.responder
@@ -235,7 +236,8 @@ class GatewayService:
         except EtcdError:
             return RefusalReason.NO_QUORUM
         is_current = await self._follower.wait_for_index(head_index, ARCHIVE_TIMEOUT_SECONDS)
-        return None if is_current else RefusalReason.CATCHING_UP
+        can_answer = is_current and not self.is_lease_undecided(self._follower.state)
+        return None if can_answer else RefusalReason.CATCHING_UP
 
     def _answer_exchanges(self, batch: Exchanges, timer: RowTimer | None) -> list[int]:
         """Return the indexes of the rows for which `timer` left no time."""
