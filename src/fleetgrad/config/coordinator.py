@@ -11,6 +11,8 @@ from fleetgrad.protocol.messages import LEASE_SECONDS
 WindowRounds = Annotated[int, Meta(ge=1, le=120)]
 AgentCount = Annotated[int, Meta(ge=1, le=10_000_000)]
 
+MAX_LEASE_HOURS = 720
+
 
 class CoordinatorConfig(Section, frozen=True):
     round_seconds: Annotated[float, Meta(ge=0.001, le=86_400)] = 30.0
@@ -29,7 +31,7 @@ class CoordinatorConfig(Section, frozen=True):
     """The usual online count. The population starts here, and falls below it only as `coordinator.population`
     allows, so that attackers who connect first or stay connected are not taken for the fleet."""
     min_accepted_count: AgentCount = 32
-    lease_hours: Annotated[float, Meta(ge=1, le=720)] | UnsetType = UNSET
+    lease_hours: Annotated[float, Meta(ge=1, le=MAX_LEASE_HOURS)] | UnsetType = UNSET
     """For how long a device may act without a renewal. It is encoded only if set, for release 0.7.0."""
 
     @property

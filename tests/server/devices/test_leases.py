@@ -293,8 +293,10 @@ def test_firmware_without_a_lease_never_expires(cluster, is_revoked, is_crash, s
     assert cluster.list_counts_around_expiry() == [(2 + is_crash, 0), (1 + is_crash, 0)]
 
 
-@pytest.mark.parametrize(("kind", "late_count"), [(RestoreKind.TAKEOVER, 0), (RestoreKind.COPY, 1)])
-def test_restore_counts_every_device_that_the_lost_cluster_can_have_known(cluster, kind, late_count):
+@pytest.mark.parametrize(
+    ("kind", "late_count", "hours"), [(RestoreKind.TAKEOVER, 0, 96), (RestoreKind.COPY, 1, 720)]
+)
+def test_restore_counts_every_device_that_the_lost_cluster_can_have_known(cluster, kind, late_count, hours):
     cluster.restore_cluster(kind)
     cluster.clients.append(Client(cluster.coordinator, "late"))
     cluster.coordinator.commit(Enrolment([cluster.clients[3].device]))
@@ -303,7 +305,7 @@ def test_restore_counts_every_device_that_the_lost_cluster_can_have_known(cluste
     for index in (1, 3):
         cluster.fetch_policy(index)
     # Device 2 has not reported its release, which may have no lease.
-    assert cluster.list_counts_around_expiry(EXPIRY_SECONDS + MAX_ISOLATION_SECONDS) == [
+    assert cluster.list_counts_around_expiry(EXPIRY_SECONDS * hours / 96 + MAX_ISOLATION_SECONDS) == [
         (2 + late_count,) * 2,
         (1, 1),
     ]

@@ -227,7 +227,7 @@ def test_rebuilt_table_omits_devices_enrolled_long_after_a_restore(cluster, monk
     cluster.restore_cluster(RestoreKind.COPY)
     for index in range(3):
         cluster.acknowledge_stop(index)
-    cluster.pass_time(EXPIRY_SECONDS + MAX_ISOLATION_SECONDS + 120)
+    cluster.pass_time(8 * EXPIRY_SECONDS + MAX_ISOLATION_SECONDS)
     cluster.count_devices()
     cluster.coordinator.commit(Enrolment([Client(cluster.coordinator, f"new-{i}").device for i in range(5)]))
     for _ in range(4):

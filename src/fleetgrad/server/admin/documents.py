@@ -185,6 +185,8 @@ class DeviceCounts(msgspec.Struct, kw_only=True):
     """Those in the rollout, and the unstopped ones."""
     starting_count: int = 0
     """Those that last reported `off`, and may act on a lease that they have been granted."""
+    stable_count: int = 0
+    """The part of `latest_version` that acts on a promoted version, and not on the newest one."""
 
 
 class ShareCounts(DeviceCounts):

@@ -3,6 +3,8 @@
 A read checks a row against its checksum. These checks also find a row that has a valid one, but is wrong.
 """
 
+from array import array
+
 import msgspec
 import numpy as np
 import numpy.typing as npt
@@ -20,37 +22,59 @@ from fleetgrad.storage.key_pages import Keys, are_in_ranges
 from fleetgrad.storage.policy_store import get_checkpoint_version
 
 _KEY_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+_AGENT_BATCH_ROW_COUNT = 4096
 
 
 class _ExpectedAgents:
-    """The table that the entries imply. A hash stands for each row: a million decoded ones take 1 GB."""
+    """The table that the entries imply.
+
+    It has no Python object for each device, since resizing or freeing millions of them holds the GIL, which
+    stalls the archiver for seconds.
+    """
 
     def __init__(self) -> None:
-        self._names: dict[int, str] = {}
-        """By agent ID, in the order of the agent indexes."""
-        self._hashes: dict[int, int] = {}
-        self._revoked_indexes: set[int] = set()
+        self._agent_ids, self._name_hashes, self._row_hashes = array("q"), array("q"), array("q")
+        """For each device of each enrolment, in the order of the log."""
+        self._revocations: list[tuple[int, npt.NDArray[np.int64]]] = []
+        """(the length of those arrays at the entry, its agent indexes)"""
 
     def add_entry(self, entry: Entry) -> None:
         if isinstance(entry.body, Enrolment):
             for device in entry.body.devices:
-                agent_id = compute_agent_id(device.name)
-                if self._names.setdefault(agent_id, device.name) == device.name:
-                    self._hashes[agent_id] = hash((device.public_key, encode_json(device.labels)))
+                self._agent_ids.append(compute_agent_id(device.name))
+                self._name_hashes.append(hash(device.name))
+                self._row_hashes.append(hash((device.name, device.public_key, encode_json(device.labels))))
         elif isinstance(entry.body, Revocation):
-            self._revoked_indexes.update(i for i in entry.body.agent_indexes if 0 < i <= len(self._names))
+            indexes = [index for index in entry.body.agent_indexes if 0 < index <= len(self._agent_ids)]
+            self._revocations.append((len(self._agent_ids), np.array(indexes, np.int64)))
+
+    def _compute_columns(self) -> list[npt.NDArray[np.int64]]:
+        """Return agent_id, is_revoked and the row's hash, by agent index. An ID keeps its first name."""
+        agent_ids, name_hashes = np.asarray(self._agent_ids), np.asarray(self._name_hashes)
+        _, first_offsets, groups = np.unique(agent_ids, return_index=True, return_inverse=True)
+        offsets = np.flatnonzero(name_hashes == name_hashes[first_offsets][groups])
+        last_offsets = first_offsets.copy()
+        for start in range(0, len(offsets), _AGENT_BATCH_ROW_COUNT):
+            batch = offsets[start : start + _AGENT_BATCH_ROW_COUNT]
+            np.maximum.at(last_offsets, groups[batch], batch)
+        order = first_offsets.argsort()
+        first_offsets, is_revoked = first_offsets[order], np.zeros(len(order), np.int64)
+        for length, indexes in self._revocations:
+            is_revoked[indexes[indexes <= first_offsets.searchsorted(length)] - 1] = 1
+        return [agent_ids[first_offsets], is_revoked, np.asarray(self._row_hashes)[last_offsets[order]]]
 
     def matches_table(self, archive: Archive) -> bool:
+        columns = self._compute_columns()
         rows = archive.connection.execute(
-            "SELECT agent_index, agent_id, name, is_revoked, public_key, labels_json "
+            "SELECT agent_index, agent_id, is_revoked, name, public_key, labels_json "
             "FROM agents ORDER BY agent_index"
         )
-        for index, (agent_id, name) in enumerate(self._names.items(), 1):
-            row = rows.fetchone()
-            if row is None or row[:4] != (index, agent_id, name, index in self._revoked_indexes):
-                return False
-            if hash(row[4:]) != self._hashes[agent_id]:
-                return False
+        for start in range(0, len(columns[0]), _AGENT_BATCH_ROW_COUNT):
+            batch = (column[start : start + _AGENT_BATCH_ROW_COUNT].tolist() for column in columns)
+            for index, values in enumerate(zip(*batch, strict=True), start + 1):
+                row = rows.fetchone()
+                if row is None or (*row[:3], hash(row[3:])) != (index, *values):
+                    return False
         return rows.fetchone() is None
 
 

@@ -9,6 +9,7 @@ import msgspec
 import numpy as np
 
 from fleetgrad.arrays import IntArray
+from fleetgrad.config.coordinator import MAX_LEASE_HOURS
 from fleetgrad.coordinator.entries import (
     MAX_ISOLATION_SECONDS,
     Enrolment,
@@ -165,8 +166,10 @@ class LogSummary(msgspec.Struct):
         """A request that was answered from a head before `index` was sent before that round's commit."""
         self.elapsed_seconds += elapsed_seconds
         if math.isinf(self.restore_expiry_seconds):
+            # The entries that a restore lacks may have set any lease.
+            max_seconds = MAX_LEASE_HOURS * 3600 if self.may_lack_enrolments else self.max_lease_seconds
             self.restore_expiry_seconds = (
-                self.elapsed_seconds + MAX_ISOLATION_SECONDS + _get_expiry_seconds(self.max_lease_seconds)
+                self.elapsed_seconds + MAX_ISOLATION_SECONDS + _get_expiry_seconds(max_seconds)
             )
         if self.elapsed_seconds >= self.sample_seconds + _SAMPLE_SECONDS:
             lease_seconds = max(self.lease_seconds, self.unsampled_lease_seconds)

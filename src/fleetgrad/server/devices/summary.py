@@ -32,7 +32,8 @@ _NO_RELEASE = 2**24
 _KIND_SHAPE = (2, 2, 2, 2, 2, 8)
 """A kind of device is (is_permitted, is_starting, is_online, may_act, is_enrolled, activity)."""
 _KIND_COUNT = int(np.prod(_KIND_SHAPE))
-_OMITTED_KIND = 7
+_OMITTED_KIND = _STABLE_ACTIVITY = 7
+"""No device reports that activity. With `is_permitted`, it is `latest_version` outside the canary group."""
 
 
 def format_release(release: int) -> str:
@@ -61,7 +62,7 @@ def _iterate_common_labels(archive: Archive, view: TableView) -> Iterator[Label]
         )
 
 
-def _encode_kinds(states: DeviceStates) -> Column:
+def _encode_kinds(states: DeviceStates, policy_groups: Column) -> Column:
     """A revoked device is omitted once it has stopped."""
     may_act = states.is_in_rollout | states.ignores_rollout
     flags = (
@@ -72,6 +73,8 @@ def _encode_kinds(states: DeviceStates) -> Column:
         ~states.is_revoked,
     )
     kinds = states.activities.copy()
+    is_held = (policy_groups == PolicyGroup.STABLE) | (policy_groups == PolicyGroup.SWITCHING)
+    np.putmask(kinds, flags[0] & is_held & (kinds == DeviceActivity.LATEST_VERSION), _STABLE_ACTIVITY)
     for bit, flag in enumerate(reversed(flags), 3):
         kinds |= flag.view(np.uint8) * np.uint8(1 << bit)
     np.putmask(kinds, states.is_revoked & ~states.is_permitted, _OMITTED_KIND)
@@ -85,13 +88,17 @@ def _format_activities(counts: IntArray) -> dict[str, int]:
 
 def _decode_counts(kind_counts: IntArray) -> dict[str, Any]:
     """Return the fields of `documents.DeviceCounts`."""
-    counts = kind_counts.reshape(_KIND_SHAPE)
+    counts = kind_counts.reshape(_KIND_SHAPE).copy()
+    stable_counts = counts[1, ..., _STABLE_ACTIVITY]
+    counts[1, ..., DeviceActivity.LATEST_VERSION] += stable_counts
+    stable_count, stable_counts[:] = int(stable_counts.sum()), 0
     return {
         "device_count": int(counts[:, :, :, :, 1].sum()),
         "acting_count": int(counts[:, :, :, 1].sum()),
         "activity_counts": _format_activities(counts),
         "online_activity_counts": _format_activities(counts[:, :, 1]),
         "starting_count": int(counts[:, 1].sum()),
+        "stable_count": stable_count,
         "permitted_count": int(counts[1].sum()),
     }
 
@@ -171,7 +178,7 @@ def summarize_rollout(
     lock, has_stop = threading.Lock(), selection.entry_index > 0
 
     def count_chunk(rows: slice) -> None:
-        kinds = _encode_kinds(states := classify_devices(view, rows))
+        kinds = _encode_kinds(states := classify_devices(view, rows), view.records["policy_group"][rows])
         chunk_share_counts = _count_kinds(len(shares), view.permissions.columns["share_index"][rows], kinds)
         chunk_label_counts = sum(
             _count_kinds(len(label_counts), label_index.find_numbers(hashes), kinds)

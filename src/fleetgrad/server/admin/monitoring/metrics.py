@@ -50,6 +50,7 @@ class ReplicaMetrics(Collector):
     state: State
     statistics: StatisticsSnapshot
     rollout: RolloutSummary | None
+    rollout_age_seconds: float
     workers: list[GatewayStatus | None]
     replica_reports: dict[str, ReplicaReport | None]
     repository: RepositoryStatus
@@ -198,6 +199,7 @@ class ReplicaMetrics(Collector):
         )
 
     def _collect_rollout(self, rollout: RolloutSummary) -> Iterator[Metric]:
+        yield _create_gauge("rollout_age_seconds", "Age of the counts of devices.", self.rollout_age_seconds)
         yield _create_gauge("rollout_agents", "Devices that may act on the policy.", rollout.acting_count)
         yield _create_gauge(
             "unstopped_agents", "Devices that act outside the rollout.", rollout.unstopped_count

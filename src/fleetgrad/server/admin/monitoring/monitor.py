@@ -182,7 +182,7 @@ class Monitor:
         head_index = None
         with contextlib.suppress(EtcdError):
             head_index = await self._log.confirm_head()
-        (reports, repository), workers, leader, (statistics, rollout), commit_age = await asyncio.gather(
+        (reports, repository), workers, leader, (statistics, _), commit_age = await asyncio.gather(
             asyncio.gather(self.collector.fetch_reports(), self.collector.repository.collect_status()),
             self.collector.fetch_workers(self._config.address),
             self.collector.fetch_leader_name(),
@@ -193,10 +193,12 @@ class Monitor:
         rollback = next((event for event in await self._update_events() if event.is_automatic), None)
         state, points = self._follower.state, self._evaluator.points
         archive_path, report = self._config.archive_path, reports[self._config.name]
+        rollout = self._census.get_recent_summary()
         metrics = ReplicaMetrics(
             state=state,
             statistics=statistics if includes_labels else statistics._replace(labels=[]),
             rollout=rollout if includes_labels or not rollout else replace(rollout, labels=[]),
+            rollout_age_seconds=self._census.age_seconds,
             workers=workers,
             replica_reports=reports,
             repository=repository,

@@ -1,6 +1,7 @@
 """The rollout's summary for scrapes and the dashboard, at a bounded share of the process's time.
 
-Invariant: a summary that is returned began after the last administrator's entry, and is recent.
+Invariant: `summarize_rollout` returns only a summary that began after the last administrator's entry, and is
+recent. Metrics must have no gap, so they take the last recent one, and state its age.
 """
 
 import asyncio
@@ -29,8 +30,15 @@ class RolloutCensus:
         self._summary: RolloutSummary | None = None
         self.labels = EMPTY_CENSUS
         """As of the last summary."""
-        self._admin_entry_count = 0
+        self._admin_entry_count = self._attempted_entry_count = 0
         self._start_time = self._next_start_time = -math.inf
+
+    @property
+    def age_seconds(self) -> float:
+        return time.monotonic() - self._start_time
+
+    def get_recent_summary(self) -> RolloutSummary | None:
+        return self._summary if self.age_seconds < _MAX_AGE_SECONDS else None
 
     def _count_devices(self, archive: Archive, view: TableView) -> RolloutSummary:
         start_time = time.process_time()
@@ -41,10 +49,11 @@ class RolloutCensus:
         return summary
 
     async def _update_summary(self, admin_entry_count: int) -> None:
-        start_time, summary = time.monotonic(), None
+        start_time = time.monotonic()
         with contextlib.suppress(UnavailableError):
-            summary = await self._devices.run_query(self._count_devices)
-        self._summary, self._admin_entry_count, self._start_time = summary, admin_entry_count, start_time
+            self._summary = await self._devices.run_query(self._count_devices)
+            self._admin_entry_count, self._start_time = admin_entry_count, start_time
+        self._attempted_entry_count = admin_entry_count
 
     async def summarize_rollout(self, state: State) -> RolloutSummary | None:
         """Return None if no such summary is ready in time."""
@@ -52,10 +61,9 @@ class RolloutCensus:
         is_due = time.monotonic() >= self._next_start_time
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(_TIMEOUT_SECONDS):
-                while is_due or self._admin_entry_count < admin_entry_count:
+                while is_due or self._attempted_entry_count < admin_entry_count:
                     if self._task is None or self._task.done():
                         self._task = asyncio.create_task(self._update_summary(admin_entry_count))
                     await asyncio.shield(self._task)
                     is_due = False
-        is_recent = time.monotonic() < self._start_time + _MAX_AGE_SECONDS
-        return self._summary if is_recent and self._admin_entry_count >= admin_entry_count else None
+        return self.get_recent_summary() if self._admin_entry_count >= admin_entry_count else None

@@ -1,0 +1,34 @@
+"""The summary for scrapes has no gap while counts are slow or unavailable."""
+
+import asyncio
+
+import pytest
+
+from fleetgrad.server.admin.api import UnavailableError
+from fleetgrad.server.admin.monitoring import rollout_census
+
+
+@pytest.mark.parametrize("is_slow", [False, True])
+def test_metrics_keep_the_last_summary_after_a_command(cluster, monkeypatch, is_slow):
+    class Devices:
+        is_available = True
+
+        async def run_query(self, query):
+            if not self.is_available:
+                await asyncio.sleep(3600 * is_slow)
+                raise UnavailableError("the device table is catching up with the log")
+            return cluster.counting.run_query(lambda view: query(cluster.coordinator.archive, view))
+
+    async def check_summaries():
+        census = rollout_census.RolloutCensus(devices := Devices())
+        summary = await census.summarize_rollout(cluster.coordinator.state)
+        assert summary.device_count == 3
+        devices.is_available = False
+        monkeypatch.setattr(rollout_census, "_TIMEOUT_SECONDS", 0.01)
+        cluster.set_rollout(1.0)
+        assert await census.summarize_rollout(cluster.coordinator.state) is None
+        assert census.get_recent_summary() is summary
+        monkeypatch.setattr(rollout_census, "_MAX_AGE_SECONDS", 0)
+        assert census.get_recent_summary() is None
+
+    asyncio.run(check_summaries())
