@@ -13,8 +13,8 @@ from pathlib import Path
 import msgspec
 
 from fleetgrad.config.replica import ReplicaEndpoints
-from fleetgrad.coordinator.entries import KeyChange, Restore, RestoreKind, hash_entry
-from fleetgrad.coordinator.restore import VERSION_GAP
+from fleetgrad.coordinator.entries import KeyChange, hash_entry
+from fleetgrad.deployment.rehearsals import find_rehearsal_index
 from fleetgrad.deployment.server_key import confirm_server_key
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
@@ -105,24 +105,6 @@ def _download_archive(client: AdminClient, path: Path) -> None:
     raise UnavailableError(f"no replica delivered an intact archive ({causes})")
 
 
-def _check_is_no_rehearsal(client: AdminClient, archive: Archive) -> None:
-    """A rehearsal continues production's log, so the hash chain alone would accept it."""
-    if client.list_versions(1)[0].version < archive.state.version + VERSION_GAP:
-        return  # every restore skips that many versions
-    max_index = None
-    while entries := client.list_admin_entries(api.MAX_PAGE_SIZE, max_index):
-        for entry in entries:
-            if entry.index <= archive.head_index:
-                return
-            body = client.read_entry(entry.index).body if entry.action == "restore" else None
-            if isinstance(body, Restore) and body.kind is RestoreKind.TEST:
-                raise InputError(
-                    f"this is a backup of another cluster: the one that the test restore at "
-                    f"index={entry.index} copied; the backup is kept, so choose another directory"
-                )
-        max_index = entries[-1].index - 1
-
-
 def _copy_new_entries(client: AdminClient, archive: Archive) -> None:
     head_index = client.get_head_index()
     if archive.head_index > 0:
@@ -132,7 +114,11 @@ def _copy_new_entries(client: AdminClient, archive: Archive) -> None:
                 f"the backup's entry at index={archive.head_index} is not in this cluster's log; "
                 "the backup is kept, so choose another directory"
             )
-        _check_is_no_rehearsal(client, archive)
+        if index := find_rehearsal_index(client, archive.head_index, archive.state.version):
+            raise InputError(
+                f"this is a backup of another cluster, which the test restore at {index=} copied; "
+                "the backup is kept, so choose another directory"
+            )
     if archive.first_index > 1:
         archive.policies.get_rollback_source = lambda version: client.get_coefficients(version).coefficients
     for page in client.iterate_entry_pages(archive.head_index + 1, head_index):

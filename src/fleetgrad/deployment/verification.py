@@ -2,16 +2,17 @@
 
 from collections.abc import Callable, Iterable, Iterator
 from functools import partial
-from itertools import takewhile
+from itertools import chain, takewhile
 from pathlib import Path
 
 import msgspec
 
 from fleetgrad.coordinator.entries import ChainError, Genesis, decode_entry, hash_entry
 from fleetgrad.coordinator.state import State, apply_entry
+from fleetgrad.deployment.rehearsals import find_rehearsal_index
 from fleetgrad.errors import InputError
 from fleetgrad.policy.coefficients import Coefficients
-from fleetgrad.server.admin.api import ReadReplicaEntries
+from fleetgrad.server.admin.api import GetFirstIndex, ReadReplicaEntries
 from fleetgrad.server.admin.documents import STORAGE_ONLY_STATE
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
 
@@ -23,6 +24,8 @@ class LogSummary(msgspec.Struct, frozen=True):
     head_hash: str
     version: int
     version_count: int
+    first_index: int = 1
+    """A rehearsal lacks the rounds that were pruned before this entry."""
 
 
 class ReplicaVerification(msgspec.Struct, frozen=True):
@@ -83,8 +86,33 @@ def verify_log(read_pages: Callable[[], Iterable[list[bytes]]], checks_policies:
     return LogSummary(state.head_index, state.head_hash.hex(), state.version, version_count)
 
 
-def _iterate_archiver_pages(client: AdminClient, replica_name: str, last_index: int) -> Iterator[list[bytes]]:
-    entry_count = 0
+def verify_retained_log(client: AdminClient, pages: Iterable[list[bytes]], first_index: int) -> LogSummary:
+    """Verify the hash chain and the weights from `first_index` on. `client` supplies the first version's."""
+    spec, coefficients = client.get_job().spec, None
+    index, head_hash, version, version_count = first_index - 1, b"", 0, 0
+    for data in chain.from_iterable(pages):
+        entry, index = decode_entry(data), index + 1
+        if entry.index != index or head_hash not in (b"", entry.parent_hash):
+            raise ChainError(f"verification failed at {index=}: the hash chain is broken")
+        head_hash = hash_entry(data)
+        if step := entry.step:
+            version, version_count = step.version, version_count + 1
+            stored = partial(_fetch_coefficients, client, version)
+            coefficients = entry.apply_step(coefficients, spec, stored) if coefficients else stored()
+            if coefficients.digest != step.policy_digest:
+                raise ChainError(f"verification failed at {index=}: {version=} does not match policy_digest")
+    return LogSummary(index, head_hash.hex(), version, version_count, first_index)
+
+
+def _fetch_coefficients(client: AdminClient, version: int, _source_version: int = 0) -> Coefficients:
+    """The source of a rollback that omits its update may be pruned, but `version` has the same weights."""
+    return client.get_coefficients(version).coefficients
+
+
+def _iterate_archiver_pages(
+    client: AdminClient, replica_name: str, first_index: int, last_index: int
+) -> Iterator[list[bytes]]:
+    entry_count = first_index - 1
     while entry_count < last_index:
         page = client.send_request(ReadReplicaEntries(replica_name, entry_count + 1), list[bytes])
         yield page[: last_index - entry_count]
@@ -98,18 +126,23 @@ def verify_replicas(directory: Path) -> VerificationReport:
     """
     cluster_client = AdminClient(directory)
     head_index = cluster_client.get_head_index()
+    is_rehearsal = find_rehearsal_index(cluster_client) is not None
+    first_index = cluster_client.send_request(GetFirstIndex(), int) if is_rehearsal else 1
     verified_log: LogSummary | None = None
     results = []
     states = {replica.name: replica.state for replica in cluster_client.get_status().replicas}
     known_names = {replica.name for replica in cluster_client.replicas}
     for name, state in states.items():
         if state == STORAGE_ONLY_STATE or name not in known_names:
-            read_pages = partial(_iterate_archiver_pages, cluster_client, name, head_index)
+            read_pages = partial(_iterate_archiver_pages, cluster_client, name, first_index, head_index)
         else:
             client = AdminClient(directory, _REPLICA_TIMEOUT_SECONDS, name)
-            read_pages = partial(client.iterate_entry_pages, 1, head_index)
+            read_pages = partial(client.iterate_entry_pages, first_index, head_index)
         try:
-            log = verify_log(read_pages, checks_policies=verified_log is None)
+            if first_index > 1:
+                log = verify_retained_log(cluster_client, read_pages(), first_index)
+            else:
+                log = verify_log(read_pages, checks_policies=verified_log is None)
         except (ChainError, InputError, UnavailableError) as error:
             results.append(ReplicaVerification(name, str(error)))
             continue

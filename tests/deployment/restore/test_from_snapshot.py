@@ -2,17 +2,21 @@
 
 import json
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from fleetgrad.cli.repository import application
-from fleetgrad.coordinator.entries import Reconfiguration
+from fleetgrad.coordinator.entries import ChainError, Reconfiguration, decode_entry
+from fleetgrad.deployment.verification import verify_retained_log
 from fleetgrad.repository.errors import DamagedRepositoryError
 from fleetgrad.repository.log import open_linked_repository
 from fleetgrad.repository.snapshots import SnapshotWriter
 from fleetgrad.repository.stores import open_store
+from fleetgrad.server.admin import api
+from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.tls import SERVER_KEY_FILE
 from fleetgrad.storage.history_copy import copy_skipped_history
 from fleetgrad.storage.repository_history import attach_history
@@ -112,3 +116,20 @@ def test_verification_of_a_repository_that_starts_at_a_snapshot_names_each_missi
     assert has_whole_history(url, key_directory)
     for prefix in ("snapshots", "history", "policies"):
         assert_missing_objects_are_named(url, key_directory, prefix)
+
+
+def test_rehearsal_verifies_the_rounds_that_it_has(cluster):
+    def answer_status(request, answer):
+        return SimpleNamespace(replicas=[SimpleNamespace(name="replica-0", state="serving")])
+
+    cluster.restore_repository("--allow-running-original")
+    cluster.change_weights()
+    with cluster.intercept_once(api.GetStatus, answer_status):
+        report = cluster.run_command("versions", "verify")
+    first_index, head_index = cluster.archive.first_index, cluster.archive.head_index
+    assert report["is_valid"] and report["log"]["first_index"] == first_index > 1
+    assert report["log"]["head_hash"] == cluster.archive.head_hash.hex()
+    entries = cluster.archive.read_entries(first_index, head_index)
+    entries[1] = entries[1].replace(decode_entry(entries[1]).commit_id, bytes(16))
+    with pytest.raises(ChainError, match=f"index={first_index + 2}"):
+        verify_retained_log(AdminClient(cluster.operators[0]), [entries], first_index)
