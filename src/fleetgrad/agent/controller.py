@@ -146,7 +146,8 @@ class Agent:
         chain = UpdateChain(sync)
         self._fetcher = Fetcher(sync, chain, planner, channel, sender)
         self._stable = stable = StableSync(sync, planner, channel.link, sender)
-        sender.get_held_version = lambda: stable.held_version
+        sender.get_held_version = lambda: stable.state.held_version
+        poller.select_policy = stable.select_policy
         self._submitter = Submitter(outbox, sync, planner, channel.link, sender)
         self._gradient_request: GradientRequest | None = None
         self._persistence = None
@@ -176,7 +177,7 @@ class Agent:
         self._create_components(Channel(self._keys.identity, channel.overhead, self._rng, channel.meter))
         self._channel.set_address_list(shorten_unconfirmed_list(channel.addresses.address_list))
         self._sync.keep_base(verified)
-        self._stable.keep_base(stable)
+        self._stable.earlier_base = stable.state.held or stable.earlier_base
         self._sender.fault, self._sender.activity, self.refusal_reason = sender.fault, sender.activity, None
         if self._persistence is not None:
             self._persistence.delete_lease()  # if the deletion above failed, this one stays pending
@@ -371,6 +372,7 @@ class Agent:
         self._expiry_time = -math.inf
         if self._sync.may_act:
             self._sync.set_permission(False)
+        self._stable.record_permission(False)
         self._save_lease(now)
 
     def _save_lease(self, now: float) -> None:
@@ -418,8 +420,10 @@ class Agent:
         self._submitter.resume_deferred_slot()
 
     def _apply_lease(self, now: float) -> None:
+        expiry_time = -math.inf if self._sync.awaits_valid_policy else self._lease.expiry_time
+        self._stable.record_permission(now < expiry_time)
         self._save_lease(now)
-        self._expiry_time = -math.inf if self._sync.awaits_valid_policy else self._lease.expiry_time
+        self._expiry_time = expiry_time
         if (may_act := now < self._expiry_time) != self._sync.may_act:
             self._sync.set_permission(may_act)
         if may_act != self._announced_permission:

@@ -4,7 +4,8 @@ session            counter, cookie, byte meter, lease ID, last head and outbox: 
                    except for the few polls that it counts in advance
 policy             the policies and a partial download, as differences from a checkpoint: at every version
 checkpoint-0, -1   a whole policy: when those differences have grown, alternately so that a crash keeps one
-stable             the promoted version, and its policy: when either changes
+stable             the promoted version, its policy, and the base of its download: when one of them changes
+stable-download    the parts of that download
 certificate        the newest server key, see key_follower.py. Every other document names the key as its owner
 lease              marks a revoked device. The lease itself is never on disk: see saved_lease.py
 
@@ -17,6 +18,7 @@ from base64 import b64decode, b64encode
 from collections.abc import Callable
 from dataclasses import astuple, replace
 
+from fleetgrad.agent.acting_policy import StableState
 from fleetgrad.agent.addresses import shorten_unconfirmed_list
 from fleetgrad.agent.channel import Channel
 from fleetgrad.agent.identity import Identity
@@ -67,6 +69,8 @@ class Persistence:
         self._sync = sync
         self._stable = stable
         self._saved_stable_progress = self._get_stable_progress()
+        self._saved_parts_progress: object = None
+        self._download_save_count = 0
         self._chain = chain
         self._lease = lease
         self._allowance = allowance
@@ -116,8 +120,10 @@ class Persistence:
         self._restore_revocation()
         if self._saved_lease and session and session["owner"] == self._owner and not self._lease.is_revoked:
             self._lease.expiry_time = self._saved_lease.resume_lease(
-                session.get("lease_id"), self._sync.min_valid_version, self._stable.stable_version
+                session.get("lease_id"), self._sync.min_valid_version, self._stable.state.stable_version
             )
+            if self._saved_lease.continued_version == self._stable.state.held_version:
+                self._stable.state = self._stable.state._replace(continues_on_held=True)
 
     def _has_earlier_key(self, document: Document) -> bool:
         """Return whether this device saved `document` under another server key. Its owner must differ."""
@@ -125,36 +131,73 @@ class Persistence:
 
     def _get_stable_progress(self) -> tuple[object, ...]:
         """A confirmation needs a write only after a rollback."""
-        stable, min_valid_version = self._stable, self._sync.min_valid_version
-        valid_version = (
-            min_valid_version
-            if stable.stable_version and stable.confirmed_version >= min_valid_version
-            else 0
+        state, download, min_valid_version = (
+            self._stable.state,
+            self._stable.download,
+            self._sync.min_valid_version,
         )
-        return stable.stable_version, stable.held_version, valid_version
+        is_confirmed = state.stable_version and state.confirmed_version >= min_valid_version
+        base_digest = download and download.base.coefficients.digest
+        return state.stable_version, state.held_version, min_valid_version if is_confirmed else 0, base_digest
+
+    def _get_download_progress(self, download: Download) -> int:
+        """A process saves its first parts singly, so that sessions of any length complete a download."""
+        is_early = self._download_save_count < MAX_PARTS_PER_REQUEST
+        return download.parts.count(None) // (1 if is_early else MAX_PARTS_PER_REQUEST)
 
     def _restore_stable_policy(self) -> None:
-        stable, document = self._stable, self._store.read("stable")
-        if document and document["owner"] == self._owner:
-            stable.held = document["held"] and self._decode_policy(document["held"], self._sync.initial)
-            stable.stable_version, stable.confirmed_version = (
-                document["version"],
-                document["confirmed_version"],
-            )
-            self._saved_stable_progress = self._get_stable_progress()
+        stable, initial, document = self._stable, self._sync.initial, self._store.read("stable")
+        if not document or not (document["owner"] == self._owner or self._has_earlier_key(document)):
+            return
+        held, earlier_base = (
+            self._decode_policy(document[name], initial) if document.get(name) else None
+            for name in ("held", "earlier_base")
+        )
+        if document["owner"] != self._owner:
+            stable.earlier_base = held or earlier_base
+            return
+        stable.state = StableState(document["version"], document["confirmed_version"], held)
+        stable.earlier_base = earlier_base
+        if document.get("download_base") and (parts := self._store.read("stable-download")):
+            base = self._decode_policy(document["download_base"], held or initial)
+            if (parts["owner"], parts["base_digest"]) == (self._owner, base.coefficients.digest.hex()):
+                stable.resume_download(_decode_download(parts, base), parts["has_untried_base"])
+        self._saved_stable_progress = self._get_stable_progress()
 
     def _save_stable_policy(self) -> None:
-        stable, progress = self._stable, self._get_stable_progress()
+        stable, initial, progress = self._stable, self._sync.initial, self._get_stable_progress()
         if progress == self._saved_stable_progress:
             return
+        held, download = stable.state.held, stable.download
         document = {
             "owner": self._owner,
-            "version": stable.stable_version,
-            "confirmed_version": stable.confirmed_version,
-            "held": stable.held and _encode_policy(stable.held, self._sync.initial),
+            "version": stable.state.stable_version,
+            "confirmed_version": stable.state.confirmed_version,
+            "held": held and _encode_policy(held, initial),
+            "earlier_base": stable.earlier_base and _encode_policy(stable.earlier_base, initial),
+            "download_base": download and _encode_policy(download.base, held or initial),
         }
         if self._write_document("stable", document):
             self._saved_stable_progress = progress
+
+    def _save_stable_download(self) -> None:
+        download, has_untried_base = self._stable.download, self._stable.has_untried_base
+        progress = download and (
+            download.base.version,
+            download.target_version,
+            has_untried_base,
+            self._get_download_progress(download),
+        )
+        if progress == self._saved_parts_progress:
+            return
+        document = download and _encode_download(download) | {
+            "owner": self._owner,
+            "base_digest": download.base.coefficients.digest.hex(),
+            "has_untried_base": has_untried_base,
+        }
+        if self._write_document("stable-download", document or {}):
+            self._saved_parts_progress = progress
+            self._download_save_count += download is not None
 
     def _restore_revocation(self) -> None:
         revocation, marker = self._create_revocation_marker(), self._store.read("lease")
@@ -199,7 +242,7 @@ class Persistence:
         """Save a renewal or a revocation."""
         if self._saved_lease is not None:
             self._saved_lease.save_lease(
-                self._lease.expiry_time, self._sync.min_valid_version, self._stable.stable_version
+                self._lease.expiry_time, self._sync.min_valid_version, self._stable.state
             )
             if now < self._lease.expiry_time and self._session_lease_id != self._saved_lease.lease_id:
                 self.save_session(now)
@@ -245,8 +288,9 @@ class Persistence:
         self._allowance.record_save(self._write_document("session", document), now)
 
     def save_policies(self) -> None:
-        """Save a changed version, and a download after every `MAX_PARTS_PER_REQUEST` parts."""
+        """Save a changed version, and a download at least after every `MAX_PARTS_PER_REQUEST` parts."""
         self._save_stable_policy()
+        self._save_stable_download()
         sync, download = self._sync, self._sync.download
         progress = (
             sync.highest_version_seen,
@@ -255,11 +299,12 @@ class Persistence:
             sync.installed and sync.installed.settings,
             sync.verified.version,
             sync.installed.version if sync.installed else -1,
-            download.parts.count(None) // MAX_PARTS_PER_REQUEST if download else -1,
+            self._get_download_progress(download) if download else -1,
         )
         if progress == self._saved_progress:
             return
         self._saved_progress = progress if self._write_policies() else ()
+        self._download_save_count += download is not None
 
     def _write_policies(self) -> bool:
         sync, download = self._sync, self._sync.download
@@ -281,7 +326,8 @@ class Persistence:
             "checkpoint_digest": checkpoint.coefficients.digest.hex(),
             "verified": _encode_policy(sync.verified, checkpoint),
             "installed": sync.installed and _encode_policy(sync.installed, sync.verified),
-            "download": download and _encode_download(download, sync.verified),
+            "download": download
+            and _encode_download(download) | {"base": _encode_policy(download.base, sync.verified)},
         }
         if not self._write_document("policy", document):
             return False
@@ -312,13 +358,7 @@ class Persistence:
                 installed, min_valid_version=sync.min_valid_version, server_public_key=sync.server_public_key
             )
         if download := document["download"]:
-            sync.download = Download(
-                self._decode_policy(download["base"], sync.verified),
-                download["target_version"],
-                bytes.fromhex(download["policy_digest"]),
-                [part and b64decode(part) for part in download["parts"]],
-                head_round=None,
-            )
+            sync.download = _decode_download(download, self._decode_policy(download["base"], sync.verified))
 
     def _decode_policy(self, document: Document, reference: Policy) -> Policy:
         spec = self._sync.spec
@@ -344,9 +384,13 @@ def _encode_policy(policy: Policy, reference: Policy) -> Document:
     }
 
 
-def _encode_download(download: Download, reference: Policy) -> Document:
+def _decode_download(document: Document, base: Policy) -> Download:
+    parts = [part and b64decode(part) for part in document["parts"]]
+    return Download(base, document["target_version"], bytes.fromhex(document["policy_digest"]), parts, None)
+
+
+def _encode_download(download: Download) -> Document:
     return {
-        "base": _encode_policy(download.base, reference),
         "target_version": download.target_version,
         "policy_digest": download.policy_digest.hex(),
         "parts": [part and b64encode(part).decode() for part in download.parts],

@@ -7,11 +7,12 @@ See journal/decisions/permission-poll.md.
 
 import math
 import random
+from collections.abc import Callable
 
 from fleetgrad.agent.channel import PERMANENT_REASONS, Channel, SentRequest
 from fleetgrad.agent.lease import Lease
 from fleetgrad.agent.meter import HOUR_SECONDS
-from fleetgrad.agent.policy_sync import PolicySync
+from fleetgrad.agent.policy_sync import Policy, PolicySync
 from fleetgrad.protocol.messages import AnyReply, Refusal, RefusalReason, Request, are_sections_refused
 
 _STOP_SECONDS = 300.0
@@ -31,6 +32,8 @@ class Poller:
         self, channel: Channel, lease: Lease, sync: PolicySync, byte_budget: int, rng: random.Random
     ) -> None:
         self.stop_token = b""
+        self.select_policy: Callable[[], Policy | None] = lambda: None
+        """Returns the policy that a lease permits, which may be a stable one."""
         self._meter = channel.meter
         self._lease = lease
         self._sync = sync
@@ -64,7 +67,7 @@ class Poller:
     @property
     def next_send_time(self) -> float:
         """A device that cannot act until a download ends leaves a small budget to that download."""
-        lacks_policy = self._sync.installed is None or self._sync.awaits_valid_policy
+        lacks_policy = self._sync.awaits_valid_policy or not (self._sync.installed or self.select_policy())
         is_budget_small = self._affordable_seconds > _MIN_INTERVAL_SECONDS / 2
         yields_budget = lacks_policy and is_budget_small and self._meter.aged_meter is None
         if (self._lease.is_revoked or yields_budget) and not self._is_token_pending:

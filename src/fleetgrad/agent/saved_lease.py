@@ -7,6 +7,7 @@ before the agent sends another request, because every request can acknowledge th
 import math
 import secrets
 
+from fleetgrad.agent.acting_policy import StableState
 from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.store import Document, StateStore
 
@@ -26,6 +27,11 @@ class SavedLease:
         self._document: Document = {}
         self._has_write_error = False
 
+    @property
+    def continued_version(self) -> int | None:
+        """The replaced stable version for which the lease holds, if any."""
+        return self._document.get("continued_version")
+
     def resume_lease(self, lease_id: str | None, min_valid_version: int, stable_version: int | None) -> float:
         """Return the expiry time for a state with `lease_id`, unless it lacks a rollback or a promotion."""
         document = self._store.read("lease")
@@ -44,7 +50,7 @@ class SavedLease:
         self._document, self.lease_id = {}, secrets.token_hex(_LEASE_ID_SIZE)
         self.is_deletion_pending = not self._write_document({}) and bool(self._store.read("lease"))
 
-    def save_lease(self, expiry_time: float, min_valid_version: int, stable_version: int | None) -> None:
+    def save_lease(self, expiry_time: float, min_valid_version: int, stable: StableState) -> None:
         """Repeat a failed deletion, and save a renewal. If that fails, an earlier expiry time remains."""
         if self.is_deletion_pending:
             self.delete_lease()
@@ -52,7 +58,8 @@ class SavedLease:
             "lease_id": self.lease_id,
             "expiry_time": expiry_time,
             "min_valid_version": min_valid_version,
-            "stable_version": stable_version,
+            "stable_version": stable.stable_version,
+            "continued_version": stable.held_version if stable.continues_on_held else None,
         }
         if expiry_time > -math.inf and document != self._document and self._write_document(document):
             self._document, self.is_deletion_pending = document, False
