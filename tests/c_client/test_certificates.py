@@ -199,6 +199,31 @@ def test_waiting_gradient_is_applied_once_across_a_replacement(rooted_device):
     assert fetch_policy(device)["part_count"] == 1
 
 
+@pytest.mark.parametrize("outcome_state", ["undecided", "latest", "archived"])
+def test_repeated_submit_applies_once_after_the_file_gets_a_new_key(rooted_device, tmp_path, outcome_state):
+    device, world = rooted_device, rooted_device.world
+    options = device.write_gradient(0, version := fetch_policy(device)["version"])
+    if outcome_state == "undecided":
+        process = start_waiting_submit(device, options)
+        process.kill()
+        process.wait()
+        while device.gateway.count_pending_submissions():
+            world.commit_round()
+    else:
+        assert device.submit_gradient(options).status == 0
+    expected_version = world.version
+    if outcome_state == "archived":
+        assert device.submit_gradient(device.write_gradient(1, version)).status == 0
+    device.wait_for_daemon_exit()
+    world.replace_key()
+    key = world.archive.state.keys.current
+    identity = replace(device.identity, server_public_key=key.public_key, key_generation=key.generation)
+    write_identity(tmp_path / "device.json", identity)
+    result = device.submit_gradient(options)
+    assert "server_public_key changed" in result.error
+    assert (result.lines[-1]["outcome"], result.lines[-1]["version"]) == ("APPLIED", expected_version)
+
+
 def test_short_run_of_a_redirected_program_asks_a_provisioned_address(rooted_device, monkeypatch):
     device, gateway, world = rooted_device, rooted_device.gateway, rooted_device.world
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as forged_socket:

@@ -322,3 +322,17 @@ def test_sigterm_ends_a_command_with_pid_1(device, tmp_path):
     device.wait_for_request()
     os.kill(int(Path(f"/proc/{process.pid}/task/{process.pid}/children").read_text()), signal.SIGTERM)
     assert process.wait(10) == 128 + signal.SIGTERM
+
+
+def test_service_without_automatic_fetches_polls_for_an_earlier_lease(device):
+    device.wait_for_daemon_exit()
+    commit_command(device, "stop")
+    device.start_command("daemon", "--fetch-interval-seconds", "0")
+    device.serve_until(lambda: not has_permission_file(device))
+
+
+def test_fetch_of_an_unchanged_version_does_not_rewrite_the_policy(device):
+    device.wait_for_daemon_exit()
+    status = (device.state_directory / "policy").stat()
+    fetch_policy(device)
+    assert (device.state_directory / "policy").stat().st_mtime_ns == status.st_mtime_ns

@@ -14,6 +14,8 @@ enum {
     MAX_QUEUED_DATAGRAM_COUNT = 4096,
     /* For how long after its last command an on-demand daemon repeats an acknowledgement. */
     MAX_IDLE_MILLISECONDS = 20000,
+    /* It waits longer for an address list: by the round trip of one request, and the timeout of another. */
+    ADDRESS_ROUND_TRIP_COUNT = 4,
     /* For how long it waits for a certificate. A provisioned address may have been retired. */
     CERTIFICATE_WAIT_MILLISECONDS = 2000,
     LOCK_RETRY_MILLISECONDS = 200,
@@ -54,12 +56,15 @@ static const replica_address *get_replicas(const fg_transmission *transmission) 
 static void send_due_requests(void) {
     fg_transmission transmission;
     for (int64_t now = get_monotonic_milliseconds();
-         fg_client_handle_timer(&service.client, now, &transmission);)
+         fg_client_handle_timer(&service.client, now, &transmission);) {
+        if (transmission.operation != FG_OPERATION_CERTIFICATE)
+            record_request(&service);
         if (save_service_state(&service) || transmission.operation != FG_OPERATION_SUBMISSION)
             send_transmission(&transport, get_replicas(&transmission), &transmission);
         else
             fail_command(&service, service.submit.connection, UNSAVED_SUBMISSION_ERROR,
                          service.store.directory);
+    }
 }
 
 /* Returns NULL if all are in use. */
@@ -138,7 +143,9 @@ static bool is_running(fg_operation operation) {
 }
 
 static int64_t get_max_idle_milliseconds(void) {
-    if (is_running(FG_OPERATION_ACKNOWLEDGEMENT) || is_running(FG_OPERATION_ADDRESSES))
+    if (is_running(FG_OPERATION_ADDRESSES))
+        return MAX_IDLE_MILLISECONDS + ADDRESS_ROUND_TRIP_COUNT * service.client.round_trip_milliseconds;
+    if (is_running(FG_OPERATION_ACKNOWLEDGEMENT))
         return MAX_IDLE_MILLISECONDS;
     bool has_address_list = service.store.addresses->list.size > 0;
     return has_address_list && is_running(FG_OPERATION_CERTIFICATE) ? CERTIFICATE_WAIT_MILLISECONDS : 0;

@@ -8,10 +8,11 @@
 #include <stdlib.h>
 #include <string.h>
 
-static bool is_listed(const fg_address_list *list, const replica_address *replica) {
+static bool is_listed(const fg_address_list *list, const replica_address *replica, bool is_active) {
     fg_address address;
     for (size_t offset = 0; fg_read_address(list->data, list->size, &offset, &address);)
-        if (address.udp_port == replica->udp_port && strcmp(address.host, replica->host) == 0)
+        if (address.is_active == is_active && address.udp_port == replica->udp_port &&
+            strcmp(address.host, replica->host) == 0)
             return true;
     return false;
 }
@@ -27,10 +28,28 @@ static void apply_address_list(client_service *service) {
             service->replicas[count++].udp_port = address.udp_port;
         }
     }
+    const replica_address *provisioned = service->device->replicas;
     for (size_t index = 0; index < service->device->replica_count; index++)
-        if (!is_listed(list, &service->device->replicas[index]))
-            service->replicas[count++] = service->device->replicas[index];
-    fg_client_set_replica_count(&service->client, count);
+        if (!is_listed(list, &provisioned[index], true) && !is_listed(list, &provisioned[index], false))
+            service->replicas[count++] = provisioned[index];
+    fg_client_set_replica_count(&service->client, service->current_replica_count = count);
+    for (size_t index = 0; index < service->device->replica_count; index++)
+        if (!is_listed(list, &provisioned[index], true) && is_listed(list, &provisioned[index], false))
+            service->replicas[count++] = provisioned[index];
+    service->replica_count = count;
+}
+
+/* The cluster may have been restored at the addresses that it had retired. */
+void record_request(client_service *service) {
+    if (++service->unanswered_count >= service->current_replica_count)
+        fg_client_set_replica_count(&service->client, service->replica_count);
+}
+
+/* The state machine polls only after its first request, but the firmware may hold an earlier daemon's lease. */
+static void start_polling(client_service *service) {
+    fg_client *client = &service->client;
+    if (service->is_persistent && !service->fetch_interval_seconds && !client->state.is_revoked)
+        fg_client_start_operation(client, FG_OPERATION_POLL, get_monotonic_milliseconds());
 }
 
 void init_service(client_service *service, uint32_t fetch_interval_seconds) {
@@ -55,7 +74,10 @@ void init_service(client_service *service, uint32_t fetch_interval_seconds) {
     fg_client_state state = get_saved_state(store);
     state.is_revoked |= has_boot_revocation(&service->permission);
     fg_client_init(&service->client, &config, &state);
+    memcpy(service->saved_policy_digest, service->client.policy_digest, FG_HASH_SIZE);
     apply_address_list(service);
+    service->fetch_interval_seconds = fetch_interval_seconds;
+    start_polling(service);
     /* Until a fetch command gives a report, the cluster keeps that of an earlier daemon. */
     fg_client_set_report(&service->client, 0, FG_ACTIVITY_UNCHANGED);
     /* The marker is obsolete if its deletion was interrupted, or the server's key has changed. */
@@ -122,6 +144,7 @@ static void discard_old_key_state(client_service *service) {
     store->session->highest_version_seen = store->history->min_complete_version = 0;
     store->revocation->is_revoked = false;
     delete_boot_revocation(&service->permission);
+    start_polling(service);
     /* Such a fetch has received a policy, and could still print it with a lease of the new key. */
     if (service->fetch_connection &&
         fg_client_get_progress(&service->client, FG_OPERATION_FETCH).phase != FG_PHASE_RUNNING)
@@ -133,7 +156,15 @@ void handle_events(client_service *service, unsigned events) {
         apply_address_list(service);
         service->has_unsaved_addresses = true;
     }
-    service->store.is_policy_outdated |= (events & FG_EVENT_POLICY) != 0;
+    if (events & FG_EVENT_REPLY)
+        service->unanswered_count = 0;
+    if (events & FG_EVENT_ADDRESSES_CONFIRMED)
+        fg_client_set_replica_count(&service->client, service->current_replica_count);
+    const uint8_t *digest = service->client.policy_digest;
+    if (events & FG_EVENT_POLICY && memcmp(service->saved_policy_digest, digest, FG_HASH_SIZE) != 0) {
+        memcpy(service->saved_policy_digest, digest, FG_HASH_SIZE);
+        service->store.is_policy_outdated = true;
+    }
     if (!(events & FG_EVENT_STOP))
         return;
     bool had_permission = has_permission_file(&service->permission);

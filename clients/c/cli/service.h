@@ -27,7 +27,11 @@ typedef struct {
 typedef struct {
     const provisioning *device;
     replica_address replicas[2 * MAX_REPLICA_COUNT]; /* The listed ones, and then the provisioned ones. */
+    size_t current_replica_count, replica_count;     /* Without the retired ones, and with them. */
+    size_t unanswered_count;                         /* The sealed requests since the last reply. */
+    uint8_t saved_policy_digest[FG_HASH_SIZE];
     bool is_persistent;
+    uint32_t fetch_interval_seconds;
     fg_client client;
     state_store store;
     permission_file permission;
@@ -44,6 +48,9 @@ typedef struct {
 
 /* Requires an open store. */
 void init_service(client_service *service, uint32_t fetch_interval_seconds);
+
+/* Call it for each sealed request. After a silence, later ones also go to retired provisioned addresses. */
+void record_request(client_service *service);
 
 /* Applies the result of fg_client_handle_datagram. */
 void handle_events(client_service *service, unsigned events);

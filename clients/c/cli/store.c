@@ -178,16 +178,28 @@ bool save_revocation(state_store *store) {
     return save_revocation_record(store, true) || has_revocation_marker;
 }
 
-/* Versions and outcomes are valid in one cluster only, and the holder of a leaked key can forge them. */
-static bool discard_cluster_state(state_store *store) {
+/* Outcomes are valid in one cluster only. Within it they outlast every key, so that no gradient is applied
+ * twice. A forged outcome affects only its own gradient. */
+static void reset_submissions(state_store *store, bool is_same_cluster) {
     session_record *session = store->session;
-    *session = (session_record){.header = session->header,
-                                .last_counter = session->last_counter,
-                                .last_sequence = session->last_sequence};
+    if (!is_same_cluster) {
+        *session = (session_record){.header = session->header,
+                                    .last_counter = session->last_counter,
+                                    .last_sequence = session->last_sequence};
+        *store->history = (history_record){.header = session->header};
+    }
+    session->highest_version_seen = store->history->min_complete_version = 0;
+    if (!fg_is_terminal(session->outcome.code))
+        session->outcome = (fg_outcome){.code = FG_OUTCOME_UNKNOWN};
+}
+
+/* Versions are valid in one cluster only, and the holder of a leaked key can forge them. */
+static bool discard_cluster_state(state_store *store, bool is_same_cluster) {
+    session_record *session = store->session;
+    reset_submissions(store, is_same_cluster);
     memset(store->policy, 0, store->policy_size);
     store->policy->header = session->header;
     *store->job = (job_record){.header = session->header};
-    *store->history = (history_record){.header = session->header};
     store->revocation->is_revoked = false;
     *store->addresses = (address_record){.header = session->header};
     return set_marker(store, "/permission", false) && set_marker(store, REVOCATION_MARKER, false) &&
@@ -196,7 +208,8 @@ static bool discard_cluster_state(state_store *store) {
 }
 
 /* Releases up to 0.3.0 saved no server_record, so their state is assigned to the current key. */
-static void bind_to_server_key(state_store *store, const uint8_t server_public_key[FG_KEY_SIZE]) {
+static void bind_to_server_key(state_store *store, const provisioning *device) {
+    const uint8_t *server_public_key = device->server_public_key;
     server_record *server =
         load_record(store, "/server", sizeof *server, &store->session->header.owner, false);
     const uint8_t *certified_key = store->certificate->certificate.server_public_key;
@@ -204,8 +217,11 @@ static void bind_to_server_key(state_store *store, const uint8_t server_public_k
         bool has_old_state = !sodium_is_zero(server->server_public_key, FG_KEY_SIZE) &&
                              memcmp(certified_key, server_public_key, FG_KEY_SIZE) != 0;
         if (has_old_state) {
-            report_warning("server_public_key changed; discarding the policy and the submission");
-            has_old_state = !discard_cluster_state(store);
+            /* The key of generation 0 is a cluster's first, so it has replaced no other. */
+            bool is_same_cluster = device->has_root && device->key_generation > 0;
+            report_warning("server_public_key changed; discarding the policy%s",
+                           is_same_cluster ? "" : " and the submission");
+            has_old_state = !discard_cluster_state(store, is_same_cluster);
         }
         /* Saved last, so that the next start repeats an interrupted discard. */
         memcpy(server->server_public_key, server_public_key, FG_KEY_SIZE);
@@ -235,7 +251,7 @@ bool open_store(state_store *store, const char *directory, const provisioning *d
     /* Only a misused key takes the counter this far. With a new key it must start again. */
     if (store->session->last_counter > UINT32_MAX / 2)
         store->session->last_counter = 0;
-    bind_to_server_key(store, device->server_public_key);
+    bind_to_server_key(store, device);
     return true;
 }
 

@@ -96,7 +96,7 @@ record_owner get_record_owner(const provisioning *device);
 
 /* Creates or loads the directory, and locks it. Returns false if another process has the lock. A failure of
  * the disk is only a warning, and a damaged file counts as absent. What was saved under another
- * server_public_key is discarded. */
+ * server_public_key is discarded, except for the submissions to the same cluster. */
 bool open_store(state_store *store, const char *directory, const provisioning *device);
 
 /* Returns false, and makes the store memory-only, if its lock file was deleted or replaced. */

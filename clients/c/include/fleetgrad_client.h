@@ -3,6 +3,7 @@
  *
  *     for each datagram that arrives:    fg_client_handle_datagram
  *     if that returns FG_EVENT_STOP:     withdraw every copy of the permission, then fg_client_confirm_stop
+ *     if that returns FG_EVENT_POLICY:   fg_reconstruct_parameters
  *     from fg_client_get_timer:          while fg_client_handle_timer: save `state`, then send the datagram
  *     before each action:                fg_client_get_permission
  *
@@ -12,6 +13,7 @@
  * 2. No request acknowledges a stop, by its token or its highest_version_seen, before fg_client_confirm_stop.
  * 3. The server key's generation only rises, and only by the root's signature. Nothing that was received
  *    under an earlier key grants a permission, or delays a request.
+ * 4. Permission is only for a version that an FG_EVENT_POLICY of this instance has announced.
  *
  * Times are milliseconds on a monotonic clock that also counts during suspension. */
 #ifndef FLEETGRAD_CLIENT_H
@@ -91,11 +93,14 @@ enum {
     FG_EVENT_REPLY = 1,    /* The datagram is an authentic reply, and no duplicate. */
     FG_EVENT_STOP = 2,     /* Every earlier result of fg_client_get_permission is invalid. */
     FG_EVENT_ROLLBACK = 4, /* With a stop: discard the episodes of versions below min_valid_version. */
-    FG_EVENT_POLICY = 8,   /* A version was installed. Reconstruct its parameters before the next datagram. */
+    /* A version was installed, or this is the first reply and the saved version still is. Reconstruct its
+     * parameters before the next datagram. */
+    FG_EVENT_POLICY = 8,
     FG_EVENT_ADDRESSES = 16, /* Save the new `address_list`, and call fg_client_set_replica_count. */
     /* With a stop and a rollback: discard every episode and saved version. A running fetch continues, and the
      * other operations are idle. `state.submission` stays, but a gateway refuses it if its base is forged. */
     FG_EVENT_SERVER_KEY = 32,
+    FG_EVENT_ADDRESSES_CONFIRMED = 64, /* The cluster's address list equals `address_list`. */
 };
 
 typedef struct {
@@ -142,12 +147,14 @@ typedef struct {
     unsigned reply_mask; /* One bit for each kind of reply that has arrived. */
 } fg_sent_request;
 
-/* The caller may read the first four members. The others are private. */
+/* The caller may read the first six members. The others are private. */
 typedef struct {
     fg_client_state state;
     fg_probe probe;
     uint16_t part_count; /* Of the largest update since the fetch started. */
     int64_t slot_time;   /* The last time to send a submission for the next slot that a reply listed. */
+    int64_t round_trip_milliseconds;     /* Of the last reply. */
+    uint8_t policy_digest[FG_HASH_SIZE]; /* Of the coefficients. */
 
     fg_client_config config;
     fg_keys keys; /* Of the newest server key. */
@@ -158,7 +165,7 @@ typedef struct {
     fg_exchange exchanges[FG_OPERATION_COUNT];
     fg_sent_request in_flight[FG_MAX_IN_FLIGHT_COUNT];
     size_t sent_count, failover_count;
-    int64_t round_trip_milliseconds, sections_resume_time;
+    int64_t sections_resume_time;
 
     fg_lease lease;
     bool has_unconfirmed_stop;
@@ -167,9 +174,8 @@ typedef struct {
 
     fg_download download;
     fg_fetch requested_parts;
-    uint8_t policy_digest[FG_HASH_SIZE];
     uint64_t installed_version;
-    bool is_policy_verified, has_installed_version, has_head_reply;
+    bool is_policy_verified, has_installed_version, has_head_reply, has_served_reply;
     int64_t next_fetch_time;
 
     int64_t poll_pass_time; /* When the last served request, or the first poll of a pass, was sent. */

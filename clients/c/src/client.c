@@ -118,7 +118,17 @@ static unsigned handle_served_reply(fg_client *client, const fg_sent_request *se
     return 0;
 }
 
-/* Returns FG_EVENT_ADDRESSES or 0. */
+/* Call it after a served reply, which may have replaced the saved coefficients. Returns FG_EVENT_POLICY or 0. */
+static unsigned announce_saved_version(fg_client *client) {
+    if (client->has_served_reply)
+        return 0;
+    client->has_served_reply = true;
+    client->has_installed_version &=
+        client->is_policy_verified && client->installed_version == client->state.policy_version;
+    return client->has_installed_version ? FG_EVENT_POLICY : 0;
+}
+
+/* Returns FG_EVENT_ADDRESSES, FG_EVENT_ADDRESSES_CONFIRMED or 0. */
 static unsigned update_addresses(fg_client *client, const fg_sent_request *sent, const fg_reply *reply,
                                  int64_t now) {
     fg_address_list *list = client->config.address_list;
@@ -132,10 +142,10 @@ static unsigned update_addresses(fg_client *client, const fg_sent_request *sent,
         return 0;
     uint8_t hash[FG_HASH_SIZE];
     fg_compute_hash(hash, list->data, list->size);
-    if (memcmp(hash, reply->address_digest, FG_ADDRESS_DIGEST_SIZE) != 0) {
-        client->announced_list_size = reply->announced_list_size;
-        fg_client_start_operation(client, FG_OPERATION_ADDRESSES, now);
-    }
+    if (memcmp(hash, reply->address_digest, FG_ADDRESS_DIGEST_SIZE) == 0)
+        return FG_EVENT_ADDRESSES_CONFIRMED;
+    client->announced_list_size = reply->announced_list_size;
+    fg_client_start_operation(client, FG_OPERATION_ADDRESSES, now);
     return 0;
 }
 
@@ -164,8 +174,10 @@ unsigned fg_client_handle_datagram(fg_client *client, const uint8_t *datagram, s
         fg_client_confirm_stop(client, now);
     fg_postpone_poll(client, sent, &reply, now);
     events |= update_addresses(client, sent, &reply, now);
-    if (reply.refusal_reason == FG_SERVED)
-        return events | handle_served_reply(client, sent, &reply, now);
+    if (reply.refusal_reason == FG_SERVED) {
+        events |= handle_served_reply(client, sent, &reply, now);
+        return events | announce_saved_version(client);
+    }
     fg_handle_refusal(client, sent, &reply, now);
     return events;
 }
