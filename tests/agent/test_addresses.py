@@ -1,5 +1,7 @@
 """Devices learn the addresses of added and removed replicas."""
 
+from dataclasses import replace
+
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
@@ -8,8 +10,14 @@ from fleetgrad.agent.addresses import AddressBook
 from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.config.replica import Membership, ReplicaPhase, ReplicaRecord
 from fleetgrad.coordinator.entries import LOG_FORMAT, FormatUpgrade, MembershipChange
+from fleetgrad.coordinator.rollout import create_rollout
 from fleetgrad.deployment.addresses import create_address
-from fleetgrad.protocol.addresses import ListedAddress, decode_address_list, encode_address_list
+from fleetgrad.protocol.addresses import (
+    ListedAddress,
+    decode_address_list,
+    encode_address_list,
+    summarize_address_list,
+)
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
 
 
@@ -79,3 +87,44 @@ def test_any_bytes_are_a_valid_list_or_a_value_error(data):
     except ValueError:
         return
     assert sum(6 + len(address.host) for address in addresses) == len(data)
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+@pytest.mark.parametrize("publishes_list", [False, True])
+def test_device_reaches_a_cluster_that_is_restored_at_retired_addresses(publishes_list, is_rebooted):
+    world = World(SMALL_SPEC)
+    controller = Controller(world, follows_addresses=True)
+    provisioned = tuple(ReplicaAddress(f"{index}.example", 7400, 7400) for index in range(3))
+    controller.identity = replace(controller.identity, replicas=provisioned)
+    controller.start_agent()
+    running_hosts, requested_hosts = {f"{index}.example" for index in range(6)}, set()
+
+    def forward_request(index, *arguments):
+        requested_hosts.add(host := controller.agent.replicas[index].host)
+        if host in running_hosts:
+            world.deliver_request(0, *arguments)
+
+    def publish_list(*phases):
+        address_list = encode_address_list(
+            ListedAddress(p, 7400, 7400, f"{i}.example") for i, p in enumerate(phases)
+        )
+        addresses = address_list, summarize_address_list(address_list) if phases else b""
+        world.gateways[0].responder.get_addresses = lambda: addresses
+        world.commit_round()
+
+    controller.forward_request = forward_request
+    publish_list(False, False, False, True, True, True)
+    world.run_for(300)
+    requested_hosts.clear()
+    world.run_for(HOUR)
+    assert controller.agent.policy.may_act and requested_hosts <= {"3.example", "4.example", "5.example"}
+    running_hosts = {replica.host for replica in provisioned}
+    publish_list(*[True] * 3 * publishes_list)
+    world.commit_entry(create_rollout(0.0))
+    if is_rebooted:
+        controller.start_agent()
+    reply_count = len(controller.poll_replies)
+    world.run_until(lambda: len(controller.poll_replies) > reply_count, 30 if is_rebooted else 300)
+    assert not controller.agent.policy.may_act
+    version = world.version
+    world.run_until(lambda: controller.agent.policy.version > version, 600)

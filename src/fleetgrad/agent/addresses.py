@@ -26,12 +26,21 @@ class AddressBook:
     def __init__(self, provisioned: Sequence[ReplicaAddress]) -> None:
         self._provisioned = self.replicas = tuple(provisioned)
         self.address_list = self._summary = b""
+        self._retired_count = 0
         self.missing_size = 0
         """Of a list that the cluster has announced, or 0 if `address_list` is current."""
 
     def list_certificate_replicas(self) -> tuple[ReplicaAddress, ...]:
         """Return `replicas`, and then the provisioned ones that the list retires. It may be forged."""
         return (*self.replicas, *(address for address in self._provisioned if address not in self.replicas))
+
+    def list_retired_indexes(self) -> range:
+        """Return the indexes in `list_certificate_replicas` that follow those of `replicas`."""
+        return range(len(self.replicas), len(self.replicas) + self._retired_count)
+
+    def encode_active_entries(self) -> bytes:
+        """Return `address_list` without the entries that retire an address."""
+        return encode_address_list(entry for entry in decode_address_list(self.address_list) if entry[0])
 
     def choose_certificate_index(self, request_number: int) -> int:
         """Alternate between the provisioned and the current replicas, and visit each of them."""
@@ -53,5 +62,6 @@ class AddressBook:
         }
         active = [address for address, is_active in listed.items() if is_active]
         self.replicas = (*active, *(address for address in self._provisioned if address not in listed))
+        self._retired_count = len(self.list_certificate_replicas()) - len(self.replicas)
         self.address_list, self._summary = address_list, summarize_address_list(address_list)
         self.missing_size = 0

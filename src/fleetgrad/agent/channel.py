@@ -92,6 +92,7 @@ class SentRequest:
     reserved_bytes: int
     is_hedge: bool
     """It is a poll or repeats another request, so its loss says nothing about the link's current replica."""
+    is_for_retired_address: bool = False
     received_parts: set[int] = field(default_factory=set)
 
 
@@ -239,10 +240,16 @@ class Channel:
         nonce, link = os.urandom(NONCE_SIZE), self.link
         if replica_index is None:
             replica_index = link.get_next_replica_index() if is_hedge else link.replica_index
-        replica_index %= link.replica_count  # It may be from before a change of the addresses.
         timeout_time = math.inf if is_hedge else now + link.timeout_seconds
         self._sent[nonce] = SentRequest(
-            request, base, replica_index, now, timeout_time, reserved_bytes, is_hedge
+            request,
+            base,
+            replica_index,
+            now,
+            timeout_time,
+            reserved_bytes,
+            is_hedge,
+            replica_index >= link.replica_count,
         )
         return Transmission(replica_index, self._keys.seal_request(self._agent_id, nonce, plaintext))
 

@@ -206,8 +206,7 @@ class Agent:
     @property
     def replicas(self) -> tuple[ReplicaAddress, ...]:
         """It can change in `receive`, after the cluster has added or removed a replica."""
-        addresses = self._channel.addresses
-        return addresses.list_certificate_replicas() if self.identity.root else addresses.replicas
+        return self._channel.addresses.list_certificate_replicas()
 
     def set_overhead(self, overhead: Overhead) -> None:
         """New `replicas` may need another IP version."""
@@ -225,7 +224,7 @@ class Agent:
         )
         send_time = max(send_time, self._channel.link.resume_time)
         send_time = min(send_time, self._submitter.next_repeat_time, self._poller.next_send_time)
-        send_time = min(send_time, self._keys.next_send_time)
+        send_time = min(send_time, self._keys.next_send_time, self._poller.next_retired_poll_time)
         lease_time = self._expiry_time if self._sync.may_act else math.inf
         if self._persistence is not None:
             lease_time = min(lease_time, self._persistence.retry_time, self._next_save_time)
@@ -285,6 +284,8 @@ class Agent:
         self._submitter.repeat_due_submission(now)
         if now >= self._keys.next_send_time:
             self._sender.send_certificate_request(now)
+        if now >= self._poller.next_retired_poll_time:
+            self._sender.send_retired_poll(now)
         needs_save = bool(self._sender.transmissions)
         if now >= self._poller.next_send_time and self._sender.send_poll(now):
             self._channel.prepaid_poll_count -= 1
@@ -325,6 +326,8 @@ class Agent:
             return
         sent, reply = received
         self._keys.record_reply()
+        if sent.is_for_retired_address:
+            self._reinstate_addresses(sent, now)
         self._record_permission(sent, reply, now)
         # With this delay, the fetch that follows a rollback carries the acknowledgement.
         self._poller.record_reply(sent, reply, now + _RENEWAL_DELAY_SECONDS)
@@ -338,6 +341,13 @@ class Agent:
         self._report_traffic(now)
         if self._follows_addresses and not isinstance(reply, Refusal):
             self._update_addresses(sent, reply, now)
+
+    def _reinstate_addresses(self, sent: SentRequest, now: float) -> None:
+        """A retired address has answered. Use all provisioned ones again, until the cluster lists others."""
+        channel = self._channel
+        channel.set_address_list(channel.addresses.encode_active_entries())
+        channel.link.record_success(sent.replica_index % channel.link.replica_count, now)
+        self._save_session(now)
 
     def _update_addresses(self, sent: SentRequest, reply: Reply | PollReply, now: float) -> None:
         addresses = self._channel.addresses

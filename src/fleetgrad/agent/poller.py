@@ -2,7 +2,8 @@
 
 Invariant: an online agent starts a pass within `interval_seconds` of sending its last served request. A pass
 tries one replica after another until one serves it, whatever the backoff of fetches and submissions.
-See journal/decisions/permission-poll.md.
+While no replica answers, further polls visit the provisioned addresses that the cluster has retired, because
+it may have been restored there. See journal/decisions/permission-poll.md.
 """
 
 import math
@@ -35,6 +36,7 @@ class Poller:
         self.select_policy: Callable[[], Policy | None] = lambda: None
         """Returns the policy that a lease permits, which may be a stable one."""
         self._meter = channel.meter
+        self._addresses = channel.addresses
         self._lease = lease
         self._sync = sync
         self._link = link = channel.link
@@ -53,6 +55,9 @@ class Poller:
         """From when a pass must start, regardless of the interval."""
         self._is_token_pending = False
         self._extra_poll_time = math.inf
+        self._retired_poll_time = math.inf
+        """Infinite unless a request is unanswered."""
+        self._retired_poll_count = self._replica_index
 
     @property
     def interval_seconds(self) -> float:
@@ -77,13 +82,29 @@ class Poller:
             send_time = min(send_time, self._attempt_time + self._link.timeout_seconds)
         return max(min(send_time, self._urgent_time, self._extra_poll_time), self._resume_time)
 
+    @property
+    def next_retired_poll_time(self) -> float:
+        if self._lease.is_revoked or not self._addresses.list_retired_indexes():
+            return math.inf
+        return self._retired_poll_time
+
+    def take_retired_index(self, now: float) -> int:
+        """Return the address for the poll that is due. Each gets one per interval, if the budget allows."""
+        indexes = self._addresses.list_retired_indexes()
+        self._retired_poll_time = now + max(self.interval_seconds / len(indexes), self._affordable_seconds)
+        self._retired_poll_count += 1
+        return indexes[self._retired_poll_count % len(indexes)]
+
     def is_overdue(self, now: float) -> bool:
         """Return True at the start, and if the agent was offline or suspended when a poll was due."""
         return now > self.next_send_time + _MAX_LATENESS_SECONDS
 
     def choose_replica_index(self) -> int:
         is_failed = self._attempt_count and self._urgent_time == math.inf
-        return self._link.get_next_replica_index(self._replica_index) if is_failed else self._replica_index
+        index = (
+            self._replica_index % self._link.replica_count
+        )  # It may be from before a change of the addresses.
+        return self._link.get_next_replica_index(index) if is_failed else index
 
     def request_poll(self, time: float) -> None:
         self._extra_poll_time = time
@@ -93,6 +114,10 @@ class Poller:
 
     def record_request(self, request: Request, replica_index: int, now: float) -> None:
         """The reply to any request can be a stop, so a fetch or a submission may replace a poll."""
+        if replica_index >= self._link.replica_count:
+            return
+        if self._retired_poll_time == math.inf:
+            self._retired_poll_time = now + self._link.replica_count * self._link.timeout_seconds
         is_poll = request.fetch is None and request.submission is None
         is_urgent = now >= self._urgent_time and request.report is not None
         # On a slow link a reply comes too late to postpone the next poll, so its request does.
@@ -115,6 +140,7 @@ class Poller:
     def record_reply(self, sent: SentRequest, reply: AnyReply, min_send_time: float) -> None:
         """Call it only after the stop in `reply` has been applied."""
         request, reason = sent.request, reply.reason if isinstance(reply, Refusal) else None
+        self._retired_poll_time = math.inf
         if reason in (None, RefusalReason.REVOKED):
             self._resume_time = -math.inf
             self._is_token_pending &= request.stop_token != self.stop_token

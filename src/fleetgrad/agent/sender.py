@@ -140,6 +140,13 @@ class Sender:
             self._poller.postpone_poll(now + _POLL_RETRY_SECONDS)
         return is_sent
 
+    def send_retired_poll(self, now: float) -> None:
+        request, index = (
+            Request(self._identity.spec.fingerprint, 0, is_poll=True),
+            self._poller.take_retired_index(now),
+        )
+        self._send_request(request, None, _FETCH_SHARE, now, is_hedge=True, replica_index=index)
+
     def send_certificate_request(self, now: float) -> None:
         """It acknowledges nothing, so neither a block nor a refusal's delay applies."""
         if self._get_spare_bytes(_POLL_SHARE, now) < self._channel.certificate_exchange_bytes:
@@ -209,6 +216,7 @@ class Sender:
         budget_share: float,
         now: float,
         is_hedge: bool = False,
+        replica_index: int | None = None,
     ) -> bool:
         if self.is_blocked:
             return False
@@ -234,7 +242,8 @@ class Sender:
         )
         # Only an ordinary reply has the round, which confirms the downtime.
         request.is_poll &= self._channel.meter.aged_meter is None
-        replica_index = self._poller.choose_replica_index() if is_poll else None
+        if is_poll and replica_index is None:
+            replica_index = self._poller.choose_replica_index()
         transmission = self._channel.seal_request(
             request, base, spare_bytes, budget_share * self._byte_budget, is_hedge, now, replica_index
         )
