@@ -99,7 +99,9 @@ def test_silence_after_the_command_is_no_success(fleet, timeout_seconds, ramp_se
 
 
 def test_devices_that_were_offline_before_are_not_awaited_unless_all_were(fleet):
-    fleet.coordinator.now += 700
+    for _ in range(7):
+        fleet.coordinator.now += 100
+        fleet.pass_time(40)
     index = fleet.set_share(0.0)
     with pytest.raises(FleetgradError, match="24 offline devices may still act"):
         fleet.wait_for_stop(index, {}, None)
@@ -141,3 +143,13 @@ def test_batches_of_a_mass_revocation_are_one_stop(fleet, monkeypatch):
     assert fleet.wait_for_stop().stopped_count == 20
     fleet.coordinator.commit(Revocation([22]))
     assert fleet.summarize_rollout().stop.stopped_count == 0
+
+
+def test_first_device_after_an_outage_is_no_success(fleet):
+    fleet.coordinator.now += 3600
+    index = fleet.set_share(0.0)
+    fleet.poll_devices([0])
+    with pytest.raises(FleetgradError, match="23 devices went offline"):
+        fleet.wait_for_stop(index, {})
+    fleet.poll_devices(range(23))
+    assert fleet.wait_for_stop(index, {}).stopped_count == 23

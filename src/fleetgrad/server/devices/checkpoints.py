@@ -12,8 +12,8 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fleetgrad.server.devices.columns import Columns
-from fleetgrad.server.files import write_file_durably
+from fleetgrad.server.devices.columns import Columns, create_executor
+from fleetgrad.server.files import create_directory_durably, write_file_durably
 
 SEGMENT_ROW_COUNT = 1 << 20
 _MANIFEST_NAME = "manifest"
@@ -70,14 +70,21 @@ def load_columns(directory: Path, saved: SavedColumns, columns: Columns) -> bool
 
 
 def _save_columns(directory: Path, columns: Columns) -> SavedColumns:
-    saved = SavedColumns(columns.row_count, {name: [] for name in columns.names})
-    for name, file_names in saved.file_names.items():
+    """Hashing and writing release the GIL, so the columns are saved in parallel."""
+
+    def save_column(name: str) -> list[str]:
+        file_names = []
         for row in range(0, columns.row_count, SEGMENT_ROW_COUNT):
             segment = columns[name][row : row + SEGMENT_ROW_COUNT]
             file_names.append(_format_file_name(name, segment.data))
             if not (path := directory / file_names[-1]).exists():
                 write_file_durably(path, segment.tobytes())
-    return saved
+        return file_names
+
+    create_directory_durably(directory)
+    with create_executor() as executor:
+        file_names = dict(zip(columns.names, executor.map(save_column, columns.names), strict=True))
+    return SavedColumns(columns.row_count, file_names)
 
 
 def _delete_unused_files(directory: Path) -> None:

@@ -25,12 +25,16 @@ def iterate_chunks(first_row: int, end_row: int) -> Iterator[slice]:
         yield slice(row, min(row + CHUNK_ROW_COUNT, end_row))
 
 
+def create_executor() -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT), "chunks")
+
+
 def map_chunks(function: Callable[[slice], Result], first_row: int, end_row: int) -> Iterator[Result]:
     """Yield the result of each chunk, in order. NumPy releases the GIL, so the chunks run in parallel."""
     if end_row - first_row <= CHUNK_ROW_COUNT:
         yield from map(function, iterate_chunks(first_row, end_row))
         return
-    with ThreadPoolExecutor(min(len(os.sched_getaffinity(0)), _MAX_THREAD_COUNT), "chunks") as executor:
+    with create_executor() as executor:
         yield from executor.map(function, iterate_chunks(first_row, end_row))
 
 

@@ -45,6 +45,8 @@ _SAMPLE_SECONDS = 60.0
 _MAX_CHANGE_COUNT = 4096
 _MAX_REPLAYED_ENTRY_COUNT = 20_000
 """More than the rounds of 30 s in the longest expiry. Of earlier entries, a new table skips the rounds."""
+_MIN_OUTAGE_SECONDS = 300
+"""By which a round must be late. It is half of the time for which a device is online."""
 _MIN_BATCH_DEVICE_COUNT, _MAX_BATCH_INTERVAL_SECONDS = 1000, 30.0
 """A revocation or an enrolment continues the stop of a previous one that is this large and this recent."""
 _DTYPES = {
@@ -134,6 +136,10 @@ class LogSummary(msgspec.Struct):
     stop_unix_time: float = 0.0
     batch_unix_time: float = -math.inf
     """Of the last entry of that command, if it may have a further one."""
+    head_unix_time: float = 0.0
+    max_interval_seconds: float = math.inf
+    outage_times: tuple[float, float] = (0.0, 0.0)
+    """Of the last two consecutive entries that were over `max_interval_seconds` apart."""
     ramp_indexes: dict[bytes, int] = {}
     """By ID, in the order of the slots: the entry that began each ramp that ran at the last command."""
     changes: list[tuple[int, int]] = []
@@ -218,8 +224,14 @@ class Permissions:
             batch_size = len(body.devices if isinstance(body, Enrolment) else body.agent_indexes)
             if 0 <= entry.unix_time - log.batch_unix_time < _MAX_BATCH_INTERVAL_SECONDS:
                 command_index = log.stop_index
+        if entry.unix_time - log.head_unix_time > log.max_interval_seconds:
+            log.outage_times = log.head_unix_time, entry.unix_time
+        log.head_unix_time = entry.unix_time
         if isinstance(body, Genesis | Reconfiguration):
             log.set_lease(body.config.lease_seconds)
+            log.max_interval_seconds = (
+                body.config.round_seconds + _MIN_OUTAGE_SECONDS
+            ) / body.config.time_scale
         match body:
             case Round():
                 log.record_round(entry.index, body.elapsed_seconds)

@@ -33,6 +33,9 @@ def count_devices(
 ) -> dict[str, int]:
     """Return the counts of `StopProgress` for the command at `unix_time`."""
     log, columns, records = view.permissions.log, view.permissions.columns, view.records
+    start_time, end_time = log.outage_times
+    if start_time < unix_time < end_time + view.unix_time - view.min_polling_time:
+        unix_time = start_time  # the devices that an outage or a clock step made offline are awaited
     is_polling = records["release"][rows] >= _MIN_POLL_RELEASE
     min_times = np.where(is_polling, view.min_polling_time, view.min_online_time)
     report_times, has_report = records["report_time"][rows], records["report_index"][rows] > 0
