@@ -28,6 +28,9 @@ class Change(NamedTuple):
     fraction: float
     is_relabelled: bool = False
     is_revoked: bool = False
+    ramp_steps: tuple = ()
+    switch_time: float = -np.inf
+    is_stopped: bool = False
 
 
 class Fleet:

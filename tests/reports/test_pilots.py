@@ -71,13 +71,16 @@ class Pilot:
     def list_harmed_devices(self, day):
         return np.flatnonzero(self.is_harmed & self.is_acting[:, int(24 * day)]).tolist()
 
-    def read_history(self):
+    def read_rollout(self, compares_canary=False):
         config = SimpleNamespace(environment=SimpleNamespace(calendar=None))
         job = SimpleNamespace(inputs=SimpleNamespace(calendar=None), config=config)
         client = SimpleNamespace(read_rollout_entries=lambda: self.entries, read_job=lambda *_: job)
         with pytest.MonkeyPatch.context() as monkeypatch:
             monkeypatch.setattr(rollout_commands, "AdminClient", lambda _: client)
-            return rollout_commands._read_rollout(None).history
+            return rollout_commands._read_rollout(None, compares_canary)
+
+    def read_history(self):
+        return self.read_rollout().history
 
     def create_report(self, first_day=0, end_day=DAY_COUNT, absent_indexes=()):
         hours = HOURS[int(24 * first_day) : int(24 * end_day)]

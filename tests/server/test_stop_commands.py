@@ -71,7 +71,7 @@ def test_operator_waits_for_a_stop_and_ramps_one_through_the_loss_of_replicas(tm
         assert result.result()["stop"]["stopped_count"] == 20
         wait_until(lambda: not admin.get_rollout().ramps)
         assert time.monotonic() - start_time > 7
-        assert len(read_device_arms(admin)["device-0"].changes) > 8
+        assert len(read_device_arms(admin)["device-0"].changes[-1].ramp_steps) > 8
 
         start_devices()
         admin.set_rollout(0.0)

@@ -202,8 +202,8 @@ def _read_rollout(directory: Path, compares_canary: bool = False) -> CommittedRo
             err=True,
         )
     config, history = job.config.environment.calendar, {name: a.list_history() for name, a in devices.items()}
+    promotions = read_promotions(client) if compares_canary else []
     if compares_canary:
-        promotions = read_promotions(client)
         if not any(0 < policy.canary_fraction < 1 for _, policy in promotions):
             raise InputError("--canary needs a period with a `rollout canary` share above 0 and below 1")
         history = {name: list_canary_arms(name, changes, promotions) for name, changes in history.items()}
@@ -216,6 +216,7 @@ def _read_rollout(directory: Path, compares_canary: bool = False) -> CommittedRo
             name: [(time, labels | {"name": name}) for time, labels in arms.label_changes]
             for name, arms in devices.items()
         },
+        [time for (_, old), (time, new) in pairwise(promotions) if old.source_version != new.source_version],
     )
 
 

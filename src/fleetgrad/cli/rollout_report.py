@@ -39,6 +39,8 @@ class CommittedRollout(NamedTuple):
     calendar: Calendar | None
     earlier_calendars: Sequence[CommittedCalendar] = ()
     labels: LabelHistory = {}  # noqa: RUF012 (it is never modified)
+    promotion_times: Sequence[float] = ()
+    """With `--canary`: when the stable policy got other weights."""
 
 
 def _print_report(report: "RolloutReport", as_json: bool) -> None:
@@ -102,8 +104,8 @@ def _create_report(
     readings = read_meter_file(path, zone_name, file_format)
     start, end = readings.find_period()
     end = min(end, until.replace(tzinfo=zone).timestamp()) if until else end
-    experiment = find_experiment(rollout.history, readings.names, start, end)
-    return create_report(readings, experiment, zone, *rollout[1:])
+    experiment = find_experiment(rollout.history, readings.names, start, end, rollout.promotion_times)
+    return create_report(readings, experiment, zone, *rollout[1:-1])
 
 
 def add_report_command(
@@ -143,7 +145,8 @@ def add_report_command(
         file_format = convert_table(
             read_toml(format_path) if format_path else {}, MeterFormat, str(format_path)
         )
-        history, config, calendar, earlier_calendars, labels = read_rollout(directory, compares_canary)
+        rollout = read_rollout(directory, compares_canary)
+        history, config, calendar, earlier_calendars, labels, promotion_times = rollout
         if meter_names:
             meters = _read_meter_names(history, meter_names)
             history, labels = _rename_devices(history, meters), _rename_devices(labels, meters)
@@ -153,7 +156,7 @@ def add_report_command(
         if not (zone_name := time_zone or (config and config.time_zone)):
             raise InputError("the job has no calendar; pass --time-zone, or a --scenario with a calendar")
         import_module("fleetgrad.reports.rollout.report")  # once for both processes
-        rollout = CommittedRollout(history, config, calendar, earlier_calendars, labels)
+        rollout = CommittedRollout(history, config, calendar, earlier_calendars, labels, promotion_times)
         report = run_in_child_process(
             partial(_create_report, meter_file, file_format, zone_name, until, rollout)
         )

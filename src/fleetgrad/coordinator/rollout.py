@@ -162,18 +162,40 @@ def _is_selected(ramp: Ramp, share: LabelShare, labels: Mapping[str, str]) -> bo
     return ramp.fraction == share.fraction and ramp.labels.items() <= labels.items() and not is_kept
 
 
+def _find_ramp_start(
+    share: LabelShare, ramps: Sequence[Ramp], progresses: Sequence[float], labels: Mapping[str, str]
+) -> tuple[int, float] | None:
+    """Return the index of the unfinished ramp that moves a device towards `share`, and its first fraction."""
+    for index in reversed(range(len(progresses))):
+        if _is_selected(ramp := ramps[index], share, labels):
+            if progresses[index] == 1:
+                break
+            origin_share = find_share(ramp.origin, labels)
+            return index, _interpolate_fraction(origin_share, ramps, ramp.origin_progresses, labels)
+    return None
+
+
+def interpolate_linearly(start_fraction: float, target_fraction: float, progress: float) -> float:
+    return (
+        target_fraction if progress == 1 else start_fraction + progress * (target_fraction - start_fraction)
+    )
+
+
 def _interpolate_fraction(
     share: LabelShare, ramps: Sequence[Ramp], progresses: Sequence[float], labels: Mapping[str, str]
 ) -> float:
-    for ramp, progress in reversed(list(zip(ramps, progresses, strict=False))):
-        if _is_selected(ramp, share, labels):
-            if progress == 1:
-                break
-            start = _interpolate_fraction(
-                find_share(ramp.origin, labels), ramps, ramp.origin_progresses, labels
-            )
-            return start + progress * (share.fraction - start)
+    if start := _find_ramp_start(share, ramps, progresses, labels):
+        return interpolate_linearly(start[1], share.fraction, progresses[start[0]])
     return share.fraction
+
+
+def find_device_ramp(rollout: Rollout | None, labels: Mapping[str, str]) -> tuple[Ramp, float] | None:
+    """Return the running ramp that changes the share of a device with `labels`, and its first fraction."""
+    ramps = rollout.ramps if rollout else ()
+    start = ramps and _find_ramp_start(
+        find_share(rollout, labels), ramps, [r.progress for r in ramps], labels
+    )
+    return (ramps[start[0]], start[1]) if start and start[1] != ramps[start[0]].fraction else None
 
 
 def find_current_share(rollout: Rollout | None, labels: Mapping[str, str]) -> LabelShare:

@@ -163,10 +163,15 @@ def _apply_round(state: State, body: Round, unix_time: float) -> State:
     )
 
 
-def _apply_rollback(state: State, body: Rollback) -> State:
+def roll_back_stable_policy(stable: StablePolicy | None, body: Rollback) -> StablePolicy | None:
     """A rollback to before the stable policy's weights replaces that policy."""
-    if (stable := state.stable_policy) and body.source_version < stable.source_version:
-        stable = replace(stable, version=body.step.version, source_version=body.source_version)
+    if stable and body.source_version < stable.source_version:
+        return replace(stable, version=body.step.version, source_version=body.source_version)
+    return stable
+
+
+def _apply_rollback(state: State, body: Rollback) -> State:
+    stable = roll_back_stable_policy(state.stable_policy, body)
     return replace(_apply_step(state, body.step, min_base_version=body.step.version), stable_policy=stable)
 
 

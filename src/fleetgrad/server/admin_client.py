@@ -323,7 +323,7 @@ class AdminClient:
         return self.send_request(request, WriteResult)
 
     def read_rollout_entries(self) -> list[Entry]:
-        """Return the genesis entry and every enrolment, revocation, rollout and promotion, oldest first."""
+        """Return the genesis entry and each change of devices, shares or stable weights, oldest first."""
         entries: list[Entry] = []
         max_index = self.get_head_index()
         while max_index > 0:

@@ -16,6 +16,7 @@ from fleetgrad.reports.rollout.departures import (
     AssignedArms,
     assign_departed_devices,
     compute_departed_share,
+    compute_stopped_share,
     find_departure_time,
     find_reassigned_devices,
 )
@@ -27,6 +28,7 @@ from fleetgrad.reports.rollout.history import (
     list_changes,
     list_stage_times,
     mark_nonrandom_arms,
+    omit_switching_devices,
 )
 
 _MIN_PERIOD_HOURS = 12
@@ -57,6 +59,11 @@ class Experiment:
         """The share of the period in which each meter's device was not in its assigned arm."""
         devices = zip(self.histories, self.is_acting.tolist(), strict=True)
         return np.array([compute_departed_share(*device, self.start, self.end) for device in devices])
+
+    @cached_property
+    def stopped_shares(self) -> FloatArray:
+        """The part of `departed_shares` in which the device ran neither of two compared policies."""
+        return np.array([compute_stopped_share(changes, self.start, self.end) for changes in self.histories])
 
     @property
     def departure_times(self) -> FloatArray:
@@ -140,8 +147,34 @@ def _compute_unmetered_shares(
     return tuple(counts[may_act] / max(sizes[may_act], 1) for may_act in (True, False))
 
 
-def find_experiment(history: ArmHistory, names: list[str], first_time: float, end: float) -> Experiment:
-    """Return the latest stage of the rollout between `first_time` and `end` that has a control group."""
+def _find_stage_experiment(
+    history: ArmHistory, names: list[str], earliest_start: float, end: float
+) -> Experiment | None:
+    if (start := _choose_start(history, names, earliest_start, end)) is None:
+        return None
+    arms, reference_arms = _assign_arms(history, names, start, end)
+    if arms.keys().isdisjoint(names):
+        return None
+    shares = _compute_unmetered_shares(history, names, arms | reference_arms, end)
+    experiment = replace(_create_experiment(history, names, arms, start, end), unmetered_shares=shares)
+    if reference_arms.keys().isdisjoint(names):
+        return experiment
+    return replace(
+        experiment, reference=_create_experiment(history, names, arms | reference_arms, start, end)
+    )
+
+
+def find_experiment(
+    history: ArmHistory,
+    names: list[str],
+    first_time: float,
+    end: float,
+    promotion_times: Sequence[float] = (),
+) -> Experiment:
+    """Return the latest stage of the rollout between `first_time` and `end` that has a control group.
+
+    At each of `promotion_times`, the control group's policy changes, which starts a stage.
+    """
     if history.keys().isdisjoint(names):
         raise InputError(
             f"no meter has the name of an enrolled device; the first meter is {names[0]!r}. "
@@ -149,22 +182,19 @@ def find_experiment(history: ArmHistory, names: list[str], first_time: float, en
         )
     history = mark_nonrandom_arms(history)
     metered_history = {name: history[name] for name in names if name in history}
+    has_ramp = any(c.ramp_steps and c.ramp_steps[-1][0] > first_time for h in history.values() for c in h)
     stage_times = {*list_stage_times(history, end), *list_stage_times(metered_history, end)}
+    stage_times.update(unix_time for unix_time in promotion_times if unix_time < end)
     for stage_time in sorted(stage_times, reverse=True):
-        start = _choose_start(history, names, max(stage_time + SETTLING_SECONDS, first_time), end)
-        if start is not None:
-            arms, reference_arms = _assign_arms(history, names, start, end)
-            if not arms.keys().isdisjoint(names):
-                shares = _compute_unmetered_shares(history, names, arms | reference_arms, end)
-                experiment = _create_experiment(history, names, arms, start, end)
-                experiment = replace(experiment, unmetered_shares=shares)
-                if reference_arms.keys().isdisjoint(names):
-                    return experiment
-                reference = _create_experiment(history, names, arms | reference_arms, start, end)
-                return replace(experiment, reference=reference)
+        earliest_start = max(stage_time + SETTLING_SECONDS, first_time)
+        stage_history = omit_switching_devices(history, earliest_start - SETTLING_SECONDS, end)
+        if experiment := _find_stage_experiment(stage_history, names, earliest_start, end):
+            return experiment
         if (end := stage_time) <= first_time:
             break
     raise InputError(
         f"the readings have no {_MIN_PERIOD_HOURS} hours with a control group; "
         "it exists while the fraction of `fleetgrad rollout set` is above 0 and below 1"
+        + ". During a ramp, only the devices that it does not switch are compared"
+        * has_ramp
     )

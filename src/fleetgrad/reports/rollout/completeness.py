@@ -37,10 +37,15 @@ class Crossover:
     share: float
     max_hidden_effect: float
     """Per control meter."""
+    max_stopped_effect: float = 0.0
+    """By how much the devices that ran neither of two compared policies can have changed the difference."""
 
     def widen_difference(self, difference: Estimate) -> Estimate:
-        """Include the difference that the groups would have if no control device had acted."""
-        return include_interval(difference, difference, 1 / (1 - min(self.share, _MAX_DEPARTED_SHARE)))
+        """Include the difference that the groups would have if no control device had acted or stopped."""
+        result = include_interval(difference, difference, 1 / (1 - min(self.share, _MAX_DEPARTED_SHARE)))
+        return Estimate(
+            result.value, result.low - self.max_stopped_effect, result.high + self.max_stopped_effect
+        )
 
     def describe_problem(self, difference: Estimate) -> str:
         """Return why `difference` does not show the policy's effect, or an empty string."""
@@ -154,14 +159,22 @@ class CompleteMeters:
 
     def measure_crossover(self, outcomes: FloatArray) -> Crossover:
         """`outcomes` has each complete meter's value of a metric, or NaN."""
-        is_member = ~self.is_acting & ~np.isnan(outcomes)
-        shares, values = self._experiment.departed_shares[self._is_complete][is_member], outcomes[is_member]
-        if not (shares.any() and values.any()):
-            return Crossover(0.0, 0.0)
-        mean_size = np.abs(values).mean()
-        sizes = np.maximum(np.abs(values), mean_size)  # exports make a net value small, but not the effect
-        max_effects = np.maximum(_MAX_RELATIVE_EFFECT * sizes, values - values.mean())
-        return Crossover(float(np.mean(shares * sizes) / mean_size), float(np.mean(shares * max_effects)))
+
+        def measure_group(all_shares: FloatArray, is_member: BoolArray) -> tuple[float, float]:
+            is_member = is_member & ~np.isnan(outcomes)
+            shares, values = all_shares[self._is_complete][is_member], outcomes[is_member]
+            if not (shares.any() and values.any()):
+                return 0.0, 0.0
+            mean_size = np.abs(values).mean()
+            sizes = np.maximum(np.abs(values), mean_size)  # exports make a net value small, not the effect
+            max_effects = np.maximum(_MAX_RELATIVE_EFFECT * sizes, values - values.mean())
+            return float(np.mean(shares * sizes) / mean_size), float(np.mean(shares * max_effects))
+
+        experiment, groups = self._experiment, (self.is_acting, ~self.is_acting)
+        return Crossover(
+            *measure_group(experiment.departed_shares - experiment.stopped_shares, ~self.is_acting),
+            sum(measure_group(experiment.stopped_shares, is_member)[1] for is_member in groups),
+        )
 
     def describe_imbalance(self, is_measured: BoolArray) -> str:
         """Return why the complete meters that are `is_measured` cannot be compared, or an empty string."""

@@ -7,7 +7,7 @@ device whose departure an arm can have influenced is compared in its assigned ar
 import math
 import random
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import groupby, pairwise, takewhile
 from operator import attrgetter
 from statistics import mode
@@ -155,10 +155,25 @@ def find_departure_time(changes: Sequence[ArmAssignment], fraction: float, end: 
     return min((change.unix_time for change in last_changes), default=math.inf)
 
 
+def _iterate_spans(
+    changes: Sequence[ArmAssignment], start: float, end: float
+) -> Iterator[tuple[ArmAssignment, float, float]]:
+    """Yield each change, with its shares of the time from `start` to `end` before and after its switch."""
+    times = [min(max(change.unix_time, start), end) for change in changes]
+    for change, (first, last) in zip(changes, pairwise([*times, end]), strict=True):
+        switch_time = min(max(change.switch_time, first), last)
+        yield change, (switch_time - first) / (end - start), (last - switch_time) / (end - start)
+
+
 def compute_departed_share(
     changes: Sequence[ArmAssignment], may_act: bool, start: float, end: float
 ) -> float:
-    """Return the share of the time from `start` to `end` in which `changes` differ from `may_act`."""
-    times = [min(max(change.unix_time, start), end) for change in changes]
-    spans = zip(changes, pairwise([*times, end]), strict=True)
-    return sum(last - first for change, (first, last) in spans if change.may_act != may_act) / (end - start)
+    """Return the share of the time from `start` to `end` in which the device's arm was not `may_act`."""
+    return sum(
+        after if change.may_act != may_act or change.is_stopped else before
+        for change, before, after in _iterate_spans(changes, start, end)
+    )
+
+
+def compute_stopped_share(changes: Sequence[ArmAssignment], start: float, end: float) -> float:
+    return sum(after for change, _, after in _iterate_spans(changes, start, end) if change.is_stopped)

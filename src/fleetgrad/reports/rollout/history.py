@@ -1,9 +1,11 @@
 """Each device's arm over time, and the stages into which the changes of the share divide a rollout."""
 
 import math
+from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
+from operator import itemgetter
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -37,6 +39,18 @@ class ArmAssignment(Protocol):
     @property
     def is_revoked(self) -> bool: ...
 
+    @property
+    def ramp_steps(self) -> Sequence[tuple[float, float]]:
+        """The (Unix time, fraction) from `unix_time` on, if the change has a ramp."""
+
+    @property
+    def switch_time(self) -> float:
+        """Of the ramp's step from which `may_act` holds, if the opposite held before it."""
+
+    @property
+    def is_stopped(self) -> bool:
+        """In a comparison of two policies: whether the device runs neither."""
+
 
 class DerivedArm(NamedTuple):
     unix_time: float
@@ -44,6 +58,9 @@ class DerivedArm(NamedTuple):
     fraction: float
     is_relabelled: bool = False
     is_revoked: bool = False
+    ramp_steps: Sequence[tuple[float, float]] = ()
+    switch_time: float = -math.inf
+    is_stopped: bool = False
 
 
 ArmHistory = Mapping[str, Sequence[ArmAssignment]]
@@ -85,7 +102,13 @@ def mark_nonrandom_arms(history: ArmHistory) -> ArmHistory:
         if is_minority and not is_random_sample(list(arms.values()), min_probability=0):
             for name in arms:
                 result[name] = [
-                    DerivedArm(arm.unix_time, arm.may_act, arm.fraction * (arm.unix_time < unix_time))
+                    DerivedArm(
+                        arm.unix_time,
+                        arm.may_act,
+                        arm.fraction * (arm.unix_time < unix_time),
+                        switch_time=arm.switch_time,
+                        is_stopped=arm.is_stopped,
+                    )
                     for arm in result[name]
                 ]
     return result
@@ -95,26 +118,55 @@ def list_stage_times(history: ArmHistory, end: float) -> list[float]:
     """Return the ascending start times of the stages before `end`. The first is minus infinity.
 
     An enrolment starts no stage. Nor do devices that leave because of their arm, until half have left.
+    A ramp that starts a stage also starts one when it ends.
     """
-    changes_by_time = defaultdict[float, list[tuple[ArmAssignment | None, ArmAssignment]]](list)
-    for device_changes in history.values():
+    changes_by_time = defaultdict[float, list[tuple[str, ArmAssignment | None, ArmAssignment]]](list)
+    for name, device_changes in history.items():
         changes = list_changes(device_changes, end)
         for index, change in enumerate(changes):
-            changes_by_time[change.unix_time].append((changes[index - 1] if index else None, change))
-    stage_times, random_count, assigned_count, departure_count = [-math.inf], 0, 0, 0
-    for unix_time, pairs in sorted(changes_by_time.items()):
-        departed_arms = [old for old, new in pairs if old and is_random(old) and not is_random(new)]
+            changes_by_time[change.unix_time].append((name, changes[index - 1] if index else None, change))
+    stage_times, ramp_end_times = [-math.inf], set[float]()
+    random_count, assigned_names, departure_count = 0, set[str](), 0
+    for unix_time, items in sorted(changes_by_time.items()):
+        departed_arms = [old for _, old, new in items if old and is_random(old) and not is_random(new)]
         is_exclusion = len(departed_arms) > MIN_STAGE_FRACTION * random_count and is_random_sample(
             departed_arms
         )
-        random_count += sum(is_random(new) - bool(old and is_random(old)) for old, new in pairs)
-        new_count = sum(is_random(new) for old, new in pairs if old)
-        assigned_count, departure_count = assigned_count + new_count, departure_count + len(departed_arms)
-        is_assignment = new_count and (
-            assigned_count > MIN_STAGE_FRACTION * random_count
+        random_count += sum(is_random(new) - bool(old and is_random(old)) for _, old, new in items)
+        new_names = [name for name, old, new in items if old and is_random(new)]
+        assigned_names.update(new_names)
+        departure_count += len(departed_arms)
+        is_assignment = new_names and (
+            len(assigned_names) > MIN_STAGE_FRACTION * random_count
             or unix_time < stage_times[-1] + SETTLING_SECONDS
         )
         if is_assignment or is_exclusion or departure_count > random_count:
             stage_times.append(unix_time)
-            assigned_count = departure_count = 0
-    return stage_times
+            assigned_names, departure_count = set(), 0
+            end_times = [new.ramp_steps[-1][0] for _, _, new in items if new.ramp_steps and is_random(new)]
+            if len(end_times) > MIN_STAGE_FRACTION * random_count:
+                ramp_end_times.add(max(end_times))
+    return sorted({*stage_times, *(time for time in ramp_end_times if time < end)})
+
+
+def omit_switching_devices(history: ArmHistory, start: float, end: float) -> ArmHistory:
+    """Return `history` for a period that begins during a ramp, without the devices that the ramp switches.
+
+    Their thresholds select them, which are random. The others get the probability of acting among themselves.
+    """
+    result = dict(history)
+    for name, changes in history.items():
+        index = sum(change.unix_time <= start for change in changes) - 1
+        if index < 0 or not (arm := changes[index]).ramp_steps or arm.ramp_steps[-1][0] <= start:
+            continue
+        if start < arm.switch_time <= end:
+            del result[name]
+            continue
+        low, high = sorted(
+            arm.ramp_steps[bisect_right(arm.ramp_steps, time, key=itemgetter(0)) - 1][1]
+            for time in (start, end)
+        )
+        may_act = arm.may_act == (arm.switch_time <= start)
+        constant_arm = DerivedArm(arm.unix_time, may_act, low and low / (low + (1 - high)), arm.is_relabelled)
+        result[name] = [*changes[:index], constant_arm, *changes[index + 1 :]]
+    return result

@@ -106,6 +106,7 @@ def _read_rollout_entries(archive: Archive, max_index: int) -> list[bytes]:
         entries.Enrolment,
         entries.Revocation,
         entries.Promotion,
+        entries.Rollback,
         *get_args(entries.RolloutEntry),
     )
     page, byte_count = [], 0
