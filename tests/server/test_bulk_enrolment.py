@@ -1,6 +1,7 @@
 """Enrolment in parts gives the result, and the errors, of enrolment in one piece."""
 
 import contextlib
+import os
 import random
 
 import numpy as np
@@ -116,6 +117,27 @@ def test_late_batch_does_not_undo_a_change_from_between_the_first_batches(cluste
         AdminClient(cluster.directory).enrol_devices(devices)
     assert len(requests) == 25
     assert len(requests[-1].own_entry_indexes) == 22
+
+
+def test_entry_of_a_concurrent_enrolment_is_read_once(cluster, monkeypatch):
+    read_indexes, read_admin_entry = [], cluster.archive.entries.read_admin_entry
+
+    def intercept(request, answer):
+        if type(request) is not api.EnrolDevices:
+            return answer(request)
+        cluster.append_body(Enrolment([Device(f"other-{cluster.archive.head_index}", os.urandom(32))]))
+        with monkeypatch.context() as patch:
+            patch.setattr(KeyHistory, "read_new_entries", lambda *_: None)
+            patch.setattr(
+                cluster.archive.entries,
+                "read_admin_entry",
+                lambda record: read_indexes.append(record.entry_index) or read_admin_entry(record),
+            )
+            return answer(request)
+
+    cluster.intercept = intercept
+    assert AdminClient(cluster.directory).enrol_devices(create_devices(25)) == 25
+    assert len(read_indexes) == len(set(read_indexes)) >= 25
 
 
 @pytest.mark.parametrize("damage", ["none", "flipped byte", "empty file", "another log"])

@@ -20,7 +20,6 @@ from fleetgrad.coordinator.entries import (
     Enrolment,
     Entry,
     EntryBody,
-    FirmwareRecord,
     FormatUpgrade,
     Genesis,
     JobPart,
@@ -39,7 +38,6 @@ from fleetgrad.coordinator.entries import (
     Rollback,
     Rollout,
     RolloutCommand,
-    decode_entry,
     encode_entry,
 )
 from fleetgrad.coordinator.job import find_job_part, read_job
@@ -53,6 +51,7 @@ from fleetgrad.coordinator.validation import validate_entry
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.access import Access, Caller, check_operator_certificate, find_required_access
+from fleetgrad.server.admin.changes.concurrent_entries import read_concurrent_entries
 from fleetgrad.server.admin.changes.conflicts import check_conflicts
 from fleetgrad.server.admin.changes.devices import (
     DeviceBatch,
@@ -315,20 +314,6 @@ def _is_still_valid(archive: Archive, plan: WritePlan) -> bool:
     )
 
 
-def _read_concurrent_entries(archive: Archive, request: api.WriteRequest) -> list[Entry]:
-    """Return the entries that the request's author has not seen, without the rounds.
-
-    A bulk entry is slow to read, and cannot conflict with a stop.
-    """
-    own_indexes = set(request.own_entry_indexes if isinstance(request, api.EnrolDevices) else ())
-    bulk_types = (Enrolment, FirmwareRecord, JobPart) if isinstance(request, api.StopRequest) else ()
-    return [
-        decode_entry(archive.entries.read_admin_entry(record))
-        for record in archive.entries.admin_index.list_records(request.write_id.after_index, archive.state)
-        if record.entry_index not in own_indexes and not record.has_body_type(bulk_types)
-    ]
-
-
 def plan_write(
     archive: Archive,
     request: api.WriteRequest,
@@ -343,7 +328,7 @@ def plan_write(
     state, write_id = archive.state, request.write_id
     if state.fence_reason:
         raise api.create_fenced_error(state.fence_reason)
-    concurrent_entries = _read_concurrent_entries(archive, request)
+    concurrent_entries = read_concurrent_entries(archive, request)
     for entry in concurrent_entries:
         if entry.commit_id == write_id.commit_id:
             if isinstance(request, api.EnrolDevices) and not _describe_write(archive, entry).device_count:
