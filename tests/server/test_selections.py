@@ -163,3 +163,11 @@ def test_stop_is_committed_although_its_label_cannot_be_checked(cluster, error_t
             with pytest.raises(FleetgradError, match="site=north is committed, but devices with another"):
                 cluster.run_command("rollout", "set", 0, "--label", "site=north")
     assert list_fractions(cluster, "north") == [0]
+
+
+def test_page_of_entries_is_requested_again_while_its_download_runs(cluster):
+    def refuse_request(request, answer):
+        raise api.UnavailableError(f"no replica served ReadEntries (a: {api.READ_TIMEOUT_MESSAGE}=14.0)")
+
+    with cluster.intercept_once(api.ReadEntries, refuse_request):
+        assert AdminClient(cluster.operators[0]).read_entries() == cluster.archive.read_entries(1, 99)

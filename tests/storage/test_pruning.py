@@ -1,6 +1,7 @@
 """A pruned archive and its repository answer as the whole log does, and nothing leaves it unverified."""
 
 import contextlib
+import itertools
 import random
 import shutil
 import sqlite3
@@ -415,3 +416,16 @@ def test_damaged_index_of_rounds_deletes_no_other_entry(log):
     with pytest.raises(DamagedArchiveError):
         log.prune_archive()
     assert not isinstance(log.archive.entries.read_entry(2).body, Round)
+
+
+def test_page_of_entries_needs_at_most_one_download(log):
+    log.commit_rounds(5 * PARTITION_ROUND_COUNT)
+    expected_entries, pages = log.archive.read_entries(1, 999), []
+    log.prune_archive()
+    with log.open_reader() as reader:
+        while (first_index := sum(map(len, pages)) + 1) <= len(expected_entries):
+            pages.append(answer_log_query(reader, api.ReadEntries(first_index, 999)))
+        end_indexes = list(itertools.accumulate(map(len, pages)))[:-1]
+        assert len(end_indexes) >= 2 and end_indexes[-1] == reader.first_index - 1
+        assert end_indexes == [reader.partitions.get_partition(i).head_index for i in range(len(end_indexes))]
+    assert [entry for page in pages for entry in page] == expected_entries

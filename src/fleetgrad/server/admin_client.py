@@ -52,6 +52,7 @@ from fleetgrad.storage.entry_store import GENESIS_INDEX
 
 __all__ = ["AccessDeniedError", "AdminClient", "ClusterJob", "CommittedPolicy", "UnavailableError"]
 
+_DOWNLOAD_TIMEOUT_SECONDS = 120.0
 _FIRST_STOP_PAGE_SIZE = 1000
 """A small first page lets a mass revocation begin early."""
 _OPTIONAL_LINK = cast(type[RepositoryLink | None], RepositoryLink | None)
@@ -340,6 +341,16 @@ class AdminClient:
         blocks = decode_update(policy.update, policy.block_size, policy.block_count)
         return CommittedPolicy(policy.version, Coefficients(policy.block_size).add_deltas(blocks))
 
+    def _read_entry_page(self, request: api.ReadEntries) -> list[bytes]:
+        """A pruned partition's download continues after a read's timeout, and a repetition waits for it."""
+        deadline = time.monotonic() + _DOWNLOAD_TIMEOUT_SECONDS
+        while True:
+            try:
+                return self.send_request(request, list[bytes])
+            except UnavailableError as error:
+                if api.READ_TIMEOUT_MESSAGE not in str(error) or time.monotonic() > deadline:
+                    raise
+
     def iterate_entry_pages(
         self, first_index: int = 1, last_index: int | None = None
     ) -> Iterator[list[bytes]]:
@@ -347,8 +358,7 @@ class AdminClient:
         last_index = self.get_head_index() if last_index is None else last_index
         while first_index <= last_index:
             request = api.ReadEntries(first_index, min(last_index - first_index + 1, api.MAX_PAGE_SIZE))
-            page = self.send_request(request, list[bytes])
-            if not page:
+            if not (page := self._read_entry_page(request)):
                 raise InputError(f"the log has no entry at index={first_index}")
             first_index += len(page)
             yield page
