@@ -2,6 +2,7 @@
 
 import pytest
 
+from fleetgrad.coordinator.entries import Device, Enrolment
 from fleetgrad.errors import InputError
 from tests.server.operator_harness import ArchiveCluster
 
@@ -55,3 +56,15 @@ def test_two_spellings_of_a_label_key_must_have_one_value(tmp_path, monkeypatch)
         cluster.run_command("agents", "revoke", "--label", "Site=north", "--label", "site=south")
     cluster.run_command("agents", "revoke", "--label", "Site=north", "--label", "site=north")
     assert [name for name, device in cluster.read_state()[0].items() if device.is_revoked] == ["a"]
+
+
+def test_text_formula_is_read_as_its_text_unless_it_is_an_enrolled_name(tmp_path, monkeypatch):
+    cluster = ArchiveCluster(tmp_path, monkeypatch)
+    cluster.append_body(Enrolment([Device('="002"', bytes(range(32)))]))
+    (path := tmp_path / "devices.csv").write_text(
+        f'name,public_key,zip\n="001",{"ab" * 32},="0213"\n="002",,7'
+    )
+    cluster.run_command("agents", "enrol", path)
+    labels = {name: device.labels for name, device in cluster.read_state()[0].items()}
+    assert labels == {"001": {"zip": "0213"}, '="002"': {"zip": "7"}}
+    assert cluster.run_command("agents", "revoke", "--file", path)["revoked_count"] == 2

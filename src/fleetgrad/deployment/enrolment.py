@@ -32,6 +32,7 @@ from fleetgrad.server.admin_client import AdminClient
 _SECRET_COLUMN_WORDS = ("private", "secret", "password")
 _PUBLIC_KEY_COLUMN_PATTERN = re.compile("pub(lic)?_?key")
 _EXPONENT_PATTERN = re.compile(r"\d([.,]\d+)?E\+\d+", re.IGNORECASE)
+_TEXT_FORMULA_PATTERN = re.compile(r'="([^"]*)"')
 _TABLE_LINE_COUNT = 100_000
 """The file is read in parts of this size, which bounds the memory."""
 
@@ -134,9 +135,20 @@ def _refuse_enrolled_titles(client: AdminClient, table: Table) -> None:
         table.refuse_rows_above_header(lambda row: row["name"] in records)
 
 
+def _unwrap_text_formulas(client: AdminClient, table: Table) -> None:
+    """Exports write `="007"` to keep a cell's leading zeros. A name that is enrolled in that form stays."""
+    for column, cells in table.columns.items():
+        if '="' in "".join(cells):
+            matches = {cell: match for cell in cells if (match := _TEXT_FORMULA_PATTERN.fullmatch(cell))}
+            for name in client.find_devices(matches, includes_reports=False) if column == "name" else ():
+                del matches[name]
+            cells[:] = [matches[cell][1].strip() if cell in matches else cell for cell in cells]
+
+
 def read_device_table(client: AdminClient, path: Path) -> Table:
     """Read a file with a `name` column, and refuse it if an enrolled name is above its header."""
     table = read_table(path, ["name"])
+    _unwrap_text_formulas(client, table)
     _refuse_enrolled_titles(client, table)
     return table
 
@@ -144,6 +156,7 @@ def read_device_table(client: AdminClient, path: Path) -> Table:
 def _iterate_device_tables(client: AdminClient, path: Path) -> Iterator[Table]:
     for index, table in enumerate(iterate_tables(path, ["name"], _TABLE_LINE_COUNT)):
         _check_columns(table)
+        _unwrap_text_formulas(client, table)
         if index == 0:
             _refuse_enrolled_titles(client, table)
             if not table.line_numbers:
