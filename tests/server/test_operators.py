@@ -132,6 +132,7 @@ def list_requests(admin):
         None: [
             f"{PAGES_PATH}?min_index=0",
             api.GetServerKey(True),
+            api.ChangeMembership(added_address=admin.replicas[0]),
             api.SetRootKey(create_id(), bytes(32)),
             api.CommitKeys(create_id(), None, b"", None),
             api.CreateRepository(create_id(), link.repository_id, f"{link.url}-other", bytes(range(32))),

@@ -99,7 +99,7 @@ def replace_server_key(
         bool, typer.Option("--now", help="Do not wait until each device's keys are derived.")
     ] = False,
     min_generation: Annotated[
-        int, typer.Option(min=0, max=2**53, help="Above a generation that devices have from another cluster.")
+        int, typer.Option(min=0, max=2**53, help="The generation that devices have from another cluster.")
     ] = 0,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,

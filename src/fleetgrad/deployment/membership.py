@@ -117,7 +117,7 @@ def add_replica(
         _load_template(layout)
         address = _plan_address(fetch_membership(layout), host, base_port, gateway_worker_count)
         request = api.ChangeMembership(added_address=address)
-        _write_directory(layout, AdminClient(layout.directory).send_request(request, Membership))
+        _write_directory(layout, AdminClient(layout.directory).send_as_replica(request, Membership))
     return address
 
 

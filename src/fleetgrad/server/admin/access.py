@@ -144,6 +144,8 @@ def find_required_access(request: api.Request, state: State) -> tuple[Access, st
             state.repository and state.repository.recovery_public_key
         ):
             return Access.REPLICA, "setting a recovery key"
+        case api.ChangeMembership(added_address=address) if address is not None:
+            return Access.REPLICA, "adding a replica"
         case api.UpdateJob(is_migration=True):
             return Access.INTERNAL, "is_migration=True"
     return _ACCESS_BY_TYPE[type(request)], type(request).__name__

@@ -425,6 +425,7 @@ class ProposeServerKey(_Request):
 
     write_id: WriteId
     min_generation: Annotated[int, msgspec.Meta(ge=0, le=2**53)] = 0
+    """The new generation exceeds it."""
 
 
 class ReplaceServerKey(_Request):

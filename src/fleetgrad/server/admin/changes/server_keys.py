@@ -99,7 +99,7 @@ class KeyService:
                 await asyncio.to_thread(save_key, self._config, new_key := os.urandom(KEY_SIZE))
             except OSError as error:
                 raise api.UnavailableError(f"cannot save a new server key: {error}") from error
-            return transitions.create_proposal(keys, max(generation, request.min_generation), new_key)
+            return transitions.create_proposal(keys, max(generation, request.min_generation + 1), new_key)
         if isinstance(request, api.ReplaceServerKey):
             return await self._create_replacement(request, state, keys, private_key)
         return transitions.create_token_change(state, private_key)
