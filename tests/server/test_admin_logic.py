@@ -172,6 +172,13 @@ def test_return_samples_hold_the_current_version_across_pauses_and_a_restore(coo
     assert (samples[0][1], samples[-1][1]) == (0, 5200)
 
 
+def test_revocation_in_a_log_from_before_release_0_5_includes_the_devices_with_the_same_key(coordinator):
+    key = os.urandom(32)
+    coordinator.commit(Enrolment([Device("a", key), Device("b", os.urandom(32)), Device("c", key)]))
+    execute_write(coordinator, api.RevokeDevices(create_write_id(coordinator), ["c"], ""))
+    assert coordinator.archive.find_revoked(range(1, 16)) == {13, 15}
+
+
 def test_write_that_lost_its_index_is_reused_only_while_it_is_valid(coordinator):
     enrolment = api.EnrolDevices(create_write_id(coordinator), [Device("new", os.urandom(32))])
     rollback = api.RollBackPolicy(create_write_id(coordinator), 1, "")

@@ -1,8 +1,10 @@
 """Refusing a device that would escape a label's share by the spelling of that label."""
 
+from collections import defaultdict
 from collections.abc import Iterable
+from itertools import chain
 
-from fleetgrad.config.labels import fold_label, fold_labels
+from fleetgrad.config.labels import Label, fold_label, fold_labels
 from fleetgrad.coordinator.entries import Device, Rollout
 from fleetgrad.coordinator.rollout import find_share, format_labels
 from fleetgrad.errors import InputError
@@ -13,17 +15,17 @@ def check_label_spellings(rollout: Rollout | None, devices: Iterable[Device]) ->
     if not (rollout and rollout.label_shares):
         return
     shares = [(fold_labels(share.labels), share) for share in rollout.label_shares]
-    named_labels = frozenset().union(*(labels for labels, _ in shares))
-    checked_labels = {frozenset[tuple[str, str]]()}
-    named_values = {value for _, value in named_labels}
+    spellings = defaultdict[Label, set[Label]](set)
+    for label in chain.from_iterable(share.labels.items() for share in rollout.label_shares):
+        spellings[fold_label(label)].add(label)
+    named_values, checked_labels = {value for _, value in spellings}, set[frozenset[Label]]()
     for device in devices:
         labels = frozenset(
             label
             for label in device.labels.items()
-            if (label[1].lower() in named_values or not label[1].isascii())
-            and fold_label(label) in named_labels
+            if (label[1].lower() in named_values or not label[1].isascii()) and fold_label(label) in spellings
         )
-        if labels in checked_labels:
+        if labels in checked_labels or all(spellings[fold_label(label)] == {label} for label in labels):
             continue
         checked_labels.add(labels)
         folded_labels = fold_labels(dict(labels))
