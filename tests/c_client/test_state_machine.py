@@ -296,10 +296,17 @@ def test_submission_before_slot_time_counts_in_a_sampled_fleet(start_machine):
     assert world.now > 3 * 8 * world.config.round_seconds
 
 
-def test_device_acts_on_the_newest_version_after_a_promotion_and_counts_as_unsupported(start_machine):
+def test_device_gets_no_lease_in_the_stable_group_and_counts_as_unsupported(start_machine):
     world = create_world()
     gateway, machine = ScriptedGateway(world), start_machine(world)
     stable_version = promote_version(world, 5)
     serve_operation(machine, world, "fetch")
-    assert machine.lease_seconds and machine.version == world.version > stable_version
+    assert not machine.lease_seconds and machine.version == world.version > stable_version
     assert {c.policy_group for c in gateway.contacts if c.has_report} == {PolicyGroup.UNSUPPORTED}
+    promote_version(world, None, 1.0)
+    world.run_for(1)
+    serve_operation(machine, world, "fetch")
+    assert machine.lease_seconds and machine.version == world.version
+    promote_version(world, None, 0.0)
+    serve_operation(machine, world, "poll")
+    assert not machine.lease_seconds

@@ -106,3 +106,26 @@ def test_rollback_compares_the_age_of_weights_and_not_of_their_copies(
     assert (
         archive.get_coefficients(policy.version).digest == archive.get_coefficients(expected_version).digest
     )
+
+
+@pytest.mark.parametrize("canary_fraction", [0.0, 1.0])
+@pytest.mark.parametrize(
+    ("fields", "has_submission", "can_hold_policy"),
+    [
+        ({"fetch": Fetch(0)}, False, False),
+        ({"fetch": Fetch(0)}, True, False),
+        ({"fetch": Fetch(0), "has_sections": True}, False, False),
+        ({"is_poll": True, "has_sections": True}, False, False),
+        ({"is_poll": True, "has_sections": True, "held_version": 0}, False, True),
+        ({"fetch": Fetch(0), "has_sections": True, "held_version": 0}, False, True),
+        ({"fetch": Fetch(0), "has_sections": True}, True, True),  # the submission has displaced the section
+        ({"has_sections": True}, True, True),  # its reply grants no lease, and must not be a stop
+    ],
+)
+def test_stable_group_gets_a_lease_only_if_it_can_hold_a_policy(
+    coordinator, canary_fraction, fields, has_submission, can_hold_policy
+):
+    client = coordinator.clients[0]
+    coordinator.commit(create_promotion(coordinator.archive, 40, canary_fraction, ""))
+    reply = client.request(**fields, submission=client.create_submission() if has_submission else None)[0]
+    assert reply.may_act == (can_hold_policy or canary_fraction == 1)

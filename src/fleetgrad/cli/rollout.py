@@ -54,7 +54,9 @@ def _describe_rollout(summary: RolloutSummary, as_json: bool) -> dict[str, Any]:
         )
     if summary.stable_policy and (count := summary.stable_policy.unsupported_count):
         typer.echo(
-            f"warning: firmware that cannot hold a policy acts on the newest; device_count={count}", err=True
+            f"warning: device_count={count} cannot hold the stable policy and get no lease; "
+            "install the Python agent of 0.8.0 or later on them, or run `rollout canary 1`",
+            err=True,
         )
     document = msgspec.structs.asdict(summary)
     if not as_json:

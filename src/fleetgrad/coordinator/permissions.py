@@ -4,8 +4,9 @@ from collections import deque
 from functools import lru_cache, partial
 
 import msgspec
+import numpy as np
 
-from fleetgrad.arrays import IntArray
+from fleetgrad.arrays import BoolArray, IntArray
 from fleetgrad.coordinator.batches import Rows
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Rollout, RolloutEntry, StablePolicy
@@ -69,6 +70,13 @@ class RolloutHistory:
         return any(self._rollouts[-1 - i].may_device_act(agent_id, labels_json) for i in range(count))
 
 
+def lacks_stable_support(bodies: Rows) -> BoolArray:
+    """Return which requests ask for a lease from firmware that would act on the newest version with it."""
+    # Only the Python agent adds a submission to a fetch, which can displace its `held_version`.
+    may_omit_section = bodies["has_sections"] & ~bodies["is_poll"] & ~bodies["states_root"]
+    return np.asarray(bodies["asks_for_lease"] & ~bodies["has_held_version"] & ~may_omit_section)
+
+
 class Permissions:
     """A session keeps its groups until the rollout, the stable policy or its labels change."""
 
@@ -103,3 +111,5 @@ class Permissions:
         requests["is_revoked"] = is_revoked = rows["is_revoked"][indexes]
         requests["may_act"] = rows["is_in_rollout"][indexes] & ~is_revoked
         requests["is_canary"] = rows["is_canary"][indexes]
+        if state.stable_policy:
+            requests["may_act"] &= requests["is_canary"] | ~lacks_stable_support(requests["body"])

@@ -385,5 +385,5 @@ def test_page_shows_which_policy_the_devices_run(viewer, page):
     viewer.show_dashboard(replace(HEALTHY, rollout=replace(create_rollout(1.0), stable_policy=policy)))
     assert page.inner_text("#stable-policy") == (
         "Stable: the weights of version 900, on 1,800 devices. Canary of 10.0%: the newest version, on 200. "
-        "On the newest version, because their firmware cannot hold a policy: 7."
+        "On their fallback, because their firmware cannot hold a policy: 7."
     )

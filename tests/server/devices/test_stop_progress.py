@@ -146,9 +146,9 @@ def test_stable_policy_counts_a_device_until_it_has_stopped(tmp_path):
 
 def test_devices_on_the_promoted_version_are_separate_from_those_on_the_newest(tmp_path):
     cluster = create_acting_cluster(tmp_path)
+    cluster.fetch_policy(1, DeviceActivity.LATEST_VERSION)
     cluster.coordinator.commit(promotion := create_promotion(cluster.coordinator.archive, 0, None, ""))
-    for index, held_version in enumerate((promotion.policy.version, None)):
-        cluster.fetch_policy(index, DeviceActivity.LATEST_VERSION, held_version=held_version)
+    cluster.fetch_policy(0, DeviceActivity.LATEST_VERSION, held_version=promotion.policy.version)
     summary = cluster.summarize_rollout()
     assert (summary.activity_counts["latest_version"], summary.permitted_count) == (2, 3)
     assert (summary.stable_count, summary.shares[0].stable_count) == (1, 1)

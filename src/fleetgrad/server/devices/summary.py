@@ -123,7 +123,8 @@ def _count_policy_groups(view: TableView, rows: slice, states: DeviceStates) -> 
     groups = view.records["policy_group"][rows] * (
         report_indexes >= max(log.promotion_index, log.rollback_index)
     )
-    return np.bincount(groups[states.is_permitted], minlength=len(PolicyGroup))
+    is_withheld = states.is_in_rollout & (groups == PolicyGroup.UNSUPPORTED)
+    return np.bincount(groups[states.is_permitted | is_withheld], minlength=len(PolicyGroup))
 
 
 def _describe_stable_policy(policy: StablePolicy, group_counts: IntArray) -> documents.StablePolicySummary:

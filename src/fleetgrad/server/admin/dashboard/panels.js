@@ -235,7 +235,7 @@ function describeStablePolicy(policy) {
     `Canary of ${formatPercent(policy.canary_fraction)}: the newest version, on ${formatCount(policy.canary_count)}.`,
     policy.switching_count && `Downloading the stable policy: ${formatCount(policy.switching_count)}.`,
     policy.unreported_count && `No request since the change: ${formatCount(policy.unreported_count)}.`,
-    policy.unsupported_count && `On the newest version, because their firmware cannot hold a policy: ${formatCount(policy.unsupported_count)}.`,
+    policy.unsupported_count && `On their fallback, because their firmware cannot hold a policy: ${formatCount(policy.unsupported_count)}.`,
   ]
     .filter(Boolean)
     .join(" ");
