@@ -220,6 +220,17 @@ def test_recurring_low_outliers_do_not_hide_that_a_policy_has_become_harmful(out
     assert measure_policy_share(returns, 100) < 0.4
 
 
+@pytest.mark.parametrize("outlier", [-300, -1e9])
+@pytest.mark.parametrize(("period", "max_share"), [(4, 0.33), (5, 0.26)])
+def test_frequent_low_outliers_hide_harm_no_longer_than_in_release_0_7_0(outlier, period, max_share):
+    """`max_share` is the lowest that the check of release 0.7.0 had on such returns."""
+    means = np.repeat([(-10, -7), (-10, -30)], [140, 365], axis=0)
+    returns = np.random.default_rng(11).normal(means, 0.7, (20, 505, 2))
+    for offset, rows in enumerate(returns):
+        rows[40 + offset :: period] = outlier
+    assert measure_policy_share(returns, 140) < max_share
+
+
 @pytest.mark.parametrize("weekday_offset", range(7))
 def test_policy_that_harms_on_three_days_a_week_is_refused(weekday_offset):
     days = np.arange(425)

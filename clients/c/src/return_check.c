@@ -9,7 +9,7 @@
 enum { MAX_INTERVAL = 45, MAX_REFUSED_INTERVAL = 35, SHORT_INTERVAL = 10, INTERVAL_FACTOR = 4 };
 enum { MAX_ATTEMPT_COUNT = 4, MAX_UNMEASURED_COUNT = 16 };
 enum { SCALE_LENGTH = 64, MEDIAN_RADIUS = 3, LEVEL_LENGTH = 9, DROP_LENGTH = 2 };
-enum { LASTING_DROP_LENGTH = 4, FALLBACK_LENGTH = 128 };
+enum { LASTING_DROP_LENGTH = 4, LASTING_HISTORY_LENGTH = 128 };
 
 #define THRESHOLD 100.0
 #define MIN_CLEAR_PAYOFF 0.9
@@ -19,6 +19,8 @@ enum { LASTING_DROP_LENGTH = 4, FALLBACK_LENGTH = 128 };
 #define MIN_LASTING_DROP 12.0
 #define MAX_LASTING_DROP 1.5
 #define SCALES_PER_LASTING_DROP 3.0
+#define MAX_FALLBACK_DROP 0.75
+#define MAX_FALLBACK_DROP_RATIO 8.0
 #define STANDARD_ERROR_COUNT 2.0
 #define MAX_RETURN 1e150
 #define MIN_SCALE 1e-150
@@ -28,6 +30,11 @@ static const double BET_FRACTIONS[2] = {0.5, 0.95}, BET_WEIGHTS[2] = {0.1, 0.9};
 typedef struct {
     double mean, variance;
 } event_statistics;
+
+typedef struct {
+    double scale;
+    bool is_drop_hidden;
+} scale_estimate;
 
 static void insert_sorted(double *values, size_t count, double value) {
     for (; count > 0 && values[count - 1] > value; count--) values[count] = values[count - 1];
@@ -66,29 +73,32 @@ static bool extend_history(fg_return_check *check, double episode_return, bool i
     return true;
 }
 
-static double measure_fallback_drop(const fg_return_check *check) {
-    double max_return = -MAX_RETURN, last_return = -MAX_RETURN;
-    size_t end = check->history_count;
-    for (size_t index = end > FALLBACK_LENGTH ? end - FALLBACK_LENGTH : 0; index < end; index++) {
-        if (check->is_policy[index]) continue;
-        last_return = check->returns[index];
-        max_return = get_max(max_return, last_return);
-    }
-    return max_return - last_return;
+/* Returns the drop of the fallback's latest return that is at most max_drop below its highest. */
+static double measure_fallback_drop(const fg_return_check *check, double max_drop) {
+    double max_return = -MAX_RETURN, drop = 0;
+    size_t end = check->history_count, start = end > LASTING_HISTORY_LENGTH ? end - LASTING_HISTORY_LENGTH : 0;
+    for (size_t index = start; index < end; index++)
+        if (!check->is_policy[index]) max_return = get_max(max_return, check->returns[index]);
+    for (size_t index = start; index < end; index++)
+        if (!check->is_policy[index] && max_return - check->returns[index] <= max_drop)
+            drop = max_return - check->returns[index];
+    return drop;
 }
 
-static double measure_lasting_drop(const fg_return_check *check) {
-    double earlier_returns[SCALE_LENGTH], max_return = -MAX_RETURN;
+static double measure_lasting_drop(const fg_return_check *check, double scale) {
+    double earlier_returns[LASTING_HISTORY_LENGTH], max_return = -MAX_RETURN;
     size_t count = 0, latest_count = 0, end = check->history_count;
-    for (size_t index = end; index > 0 && end - index < SCALE_LENGTH; index--) {
+    for (size_t index = end; index > 0 && end - index < LASTING_HISTORY_LENGTH; index--) {
         if (!check->is_policy[index - 1]) continue;
         if (latest_count++ < LASTING_DROP_LENGTH) max_return = get_max(max_return, check->returns[index - 1]);
         else insert_sorted(earlier_returns, count++, check->returns[index - 1]);
     }
-    return count < LEVEL_LENGTH ? 0 : earlier_returns[(count - 1) / 2] - max_return - measure_fallback_drop(check);
+    if (count < LEVEL_LENGTH) return 0;
+    double drop = earlier_returns[(count - 1) / 2] - max_return;
+    return drop - measure_fallback_drop(check, get_max(MAX_FALLBACK_DROP * scale, MAX_FALLBACK_DROP_RATIO * drop));
 }
 
-static double estimate_scale(const fg_return_check *check) {
+static scale_estimate estimate_scale(const fg_return_check *check) {
     double changes[SCALE_LENGTH], previous[2] = {(double)NAN, (double)NAN};
     size_t count = 0, end = check->history_count;
     for (size_t index = end > SCALE_LENGTH ? end - SCALE_LENGTH : 0; index < end; index++) {
@@ -97,11 +107,10 @@ static double estimate_scale(const fg_return_check *check) {
         previous[check->is_policy[index]] = check->returns[index];
     }
     size_t omitted_count = count / 8 > 3 ? count / 8 : select_minimum(count / 2, 3);
-    if (count == 0) return MIN_SCALE;
-    double scale = changes[count - 1 - omitted_count], drop = measure_lasting_drop(check);
-    if (MIN_LASTING_DROP * changes[count / 4] < drop && drop < MAX_LASTING_DROP * scale)
-        scale = drop / SCALES_PER_LASTING_DROP;
-    return get_max(scale, MIN_SCALE);
+    if (count == 0) return (scale_estimate){MIN_SCALE, false};
+    double scale = changes[count - 1 - omitted_count], drop = measure_lasting_drop(check, scale);
+    bool is_hidden = MIN_LASTING_DROP * changes[count / 4] < drop && drop < MAX_LASTING_DROP * scale;
+    return (scale_estimate){get_max(is_hidden ? drop / SCALES_PER_LASTING_DROP : scale, MIN_SCALE), is_hidden};
 }
 
 static double subtract_running_median(const double *values, size_t count, size_t index) {
@@ -154,7 +163,7 @@ static double get_mean_evidence(const fg_return_check *check) {
 static bool has_dropped(const fg_return_check *check) {
     bool has_just_won = check->elapsed_count <= DROP_LENGTH && get_mean_evidence(check) <= 1;
     if (check->history_count <= LEVEL_LENGTH) return false;
-    double scale = estimate_scale(check), min_return = check->returns[0];
+    double scale = estimate_scale(check).scale, min_return = check->returns[0];
     for (size_t index = 1; index + 1 < check->history_count; index++)
         min_return = get_min(min_return, check->returns[index]);
     if (min_return - check->returns[check->history_count - 1] > MIN_SINGLE_DROP * scale) return true;
@@ -182,11 +191,13 @@ static bool draw_bit(fg_return_check *check) {
 }
 
 static void start_due_pair(fg_return_check *check) {
+    scale_estimate estimate = estimate_scale(check);
+    if (estimate.is_drop_hidden && !check->is_refused) set_interval(check, 0);
     double evidence = get_max(get_mean_evidence(check), 1), square = evidence * evidence;
     uint32_t interval = get_interval(check);
     if (check->is_refused && interval > MAX_REFUSED_INTERVAL) interval = MAX_REFUSED_INTERVAL;
     if ((check->elapsed_count + 1) * square * square <= interval) return;
-    check->scale = estimate_scale(check);
+    check->scale = estimate.scale;
     check->margin = estimate_margin(check);
     check->pair_arm = draw_bit(check);
     check->is_in_pair = true;

@@ -36,7 +36,9 @@ _LEVEL_LENGTH, _DROP_LENGTH, _MIN_DROP = 9, 2, 1.25
 """A drop is `_DROP_LENGTH` returns that are `_MIN_DROP` scales below the median of `_LEVEL_LENGTH` others."""
 _MIN_SINGLE_DROP = 3.0
 """One return that is this many scales below the whole history is a drop too."""
-_LASTING_DROP_LENGTH, _FALLBACK_LENGTH, _SCALES_PER_LASTING_DROP = 4, 128, 3.0
+_LASTING_DROP_LENGTH, _LASTING_HISTORY_LENGTH, _SCALES_PER_LASTING_DROP = 4, 128, 3.0
+_MAX_FALLBACK_DROP, _MAX_FALLBACK_DROP_RATIO = 0.75, 8.0
+"""In scales, and in drops of the policy. A fallback's drop above both is an outlier, and not a season."""
 _MIN_LASTING_DROP, _MAX_LASTING_DROP = 12.0, 1.5
 """In lower quartiles of the changes, and in scales. A drop between them shows that frequent outliers have
 raised the scale, which would hide the harm. With normal noise, no drop is between them."""
@@ -178,10 +180,10 @@ class ReturnCheck:
             self.history = [*self.history[1 - _HISTORY_LENGTH :], (episode_return, is_policy)]
         return is_complete
 
-    def _estimate_scale(self) -> float:
-        """Return the 7/8 quantile of the recent changes between consecutive returns of the same arm.
+    def _estimate_scale(self) -> tuple[float, bool]:
+        """Return the 7/8 quantile of the recent changes between consecutive returns of one arm, and False.
 
-        If that hides a lasting drop of the policy's returns, return a fraction of the drop instead.
+        If that hides a lasting drop of the policy's returns, return a fraction of the drop, and True.
         """
         changes, previous = [], dict[bool, float]()
         for value, is_policy in self.history[-_SCALE_LENGTH:]:
@@ -191,22 +193,24 @@ class ReturnCheck:
         # One outlier and one step of the level give three large changes, however short the history is.
         omitted_count = max(len(changes) // 8, min(len(changes) // 2, 3))
         changes = sorted(changes) or [0.0]
-        scale, drop = changes[-1 - omitted_count], self._measure_lasting_drop()
-        if _MIN_LASTING_DROP * changes[len(changes) // 4] < drop < _MAX_LASTING_DROP * scale:
-            scale = drop / _SCALES_PER_LASTING_DROP
-        return max(scale, _MIN_SCALE)
+        scale = changes[-1 - omitted_count]
+        drop = self._measure_lasting_drop(scale)
+        is_hidden = _MIN_LASTING_DROP * changes[len(changes) // 4] < drop < _MAX_LASTING_DROP * scale
+        return max(drop / _SCALES_PER_LASTING_DROP if is_hidden else scale, _MIN_SCALE), is_hidden
 
-    def _measure_lasting_drop(self) -> float:
+    def _measure_lasting_drop(self, scale: float) -> float:
         """Return how far all of the policy's latest returns are below the median of its earlier ones.
 
         The fallback's drop from its highest recent return is subtracted, since a season lowers both arms.
         """
-        returns = [value for value, is_policy in self.history[-_SCALE_LENGTH:] if is_policy]
+        history = self.history[-_LASTING_HISTORY_LENGTH:]
+        returns = [value for value, is_policy in history if is_policy]
         if len(returns) < _LEVEL_LENGTH + _LASTING_DROP_LENGTH:
             return 0.0
         drop = statistics.median_low(returns[:-_LASTING_DROP_LENGTH]) - max(returns[-_LASTING_DROP_LENGTH:])
-        others = [value for value, is_policy in self.history[-_FALLBACK_LENGTH:] if not is_policy] or [0.0]
-        return drop - (max(others) - others[-1])
+        others = [value for value, is_policy in history if not is_policy] or [0.0]
+        max_return, max_drop = max(others), max(_MAX_FALLBACK_DROP * scale, _MAX_FALLBACK_DROP_RATIO * drop)
+        return drop - next(max_return - x for x in reversed(others) if max_return - x <= max_drop)
 
     def _estimate_margin(self) -> float:
         """Return the policy's advantage per episode in rare events, which clipping removes from the score.
@@ -231,7 +235,7 @@ class ReturnCheck:
             drop = level - max(returns[-_DROP_LENGTH:])
         if max(single_drop, drop) <= 0:
             return False
-        scale = self._estimate_scale()
+        scale, _ = self._estimate_scale()
         return single_drop > _MIN_SINGLE_DROP * scale or drop > _MIN_DROP * scale
 
     def _get_mean_evidence(self) -> float:
@@ -239,11 +243,14 @@ class ReturnCheck:
 
     def _start_due_pair(self) -> None:
         """The fourth power of the evidence divides `interval`, so clear losses make pairs consecutive."""
+        scale, is_drop_hidden = self._estimate_scale()
+        if is_drop_hidden and not self.is_refused:
+            self.interval = 0  # an outlier decides many pairs, and must not end the series
         evidence = max(self._get_mean_evidence(), 1.0)
         square = evidence * evidence
         interval = min(self.interval, _MAX_REFUSED_INTERVAL) if self.is_refused else self.interval
         if (self.elapsed_count + 1) * square * square > interval:
-            self.scale = self._estimate_scale()
+            self.scale = scale
             self.margin = self._estimate_margin()
             self.pair_arm, self.elapsed_count = self._draw_bit(), 0
 
