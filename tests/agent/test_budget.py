@@ -258,3 +258,14 @@ def test_time_since_the_boot_lets_an_agent_on_a_full_disk_fetch_at_once_but_only
         len(Agent(identity, 90, store=store, boot_store=boot_store, boot_time=0).poll(90)) for _ in range(20)
     ]
     assert request_counts[0] == 1 and not any(request_counts[5:])
+
+
+def test_budget_holds_if_the_session_is_lost_before_each_restart():
+    world = World()
+    world.change_blocks(100)
+    device = Controller(world, byte_budget=20_000)
+    for _ in range(10):
+        world.run_for(120)
+        del device.store.texts["session"]
+        device.restart_process()
+    assert 10_000 < device.compute_max_hourly_bytes() <= 20_000

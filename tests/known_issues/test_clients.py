@@ -7,6 +7,7 @@ import sys
 
 import pytest
 
+from tests.agent import test_lease
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
 from tests.agent.test_budget import restart_with_unanswered_fetches_on_a_full_disk
 from tests.agent.test_lease import FailingStore, may_act
@@ -52,3 +53,36 @@ def test_budget_holds_if_a_full_disk_recovers_at_a_reboot():
     device.start_agent()
     world.run_for(HOUR)
     assert device.compute_max_hourly_bytes() <= 60_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="devices-8 (0.8.0): no copy outlasts a reboot")
+def test_budget_holds_if_the_session_is_lost_before_each_reboot():
+    world = World()
+    world.change_blocks(100)
+    device = Controller(world, byte_budget=20_000)
+    for _ in range(10):
+        world.run_for(120)
+        del device.store.texts["session"]
+        device.start_agent()
+    assert device.compute_max_hourly_bytes() <= 20_000
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="review-14 (0.8.0): a boot has no credit")
+@pytest.mark.parametrize("byte_budget", [10_000, 300_000])
+def test_device_acts_within_60_seconds_on_a_read_only_disk(byte_budget):
+    test_lease.test_stop_arrives_after_a_start_on_a_read_only_disk(byte_budget, 60)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="review-14 (0.8.0): a boot has no credit")
+@pytest.mark.parametrize("has_saved_state", [False, True])
+def test_boots_of_600_seconds_on_a_full_disk_use_a_quarter_of_a_small_budget(has_saved_state):
+    world = World()
+    device = Controller(world, store=FailingStore(), byte_budget=30_000)
+    if has_saved_state:
+        world.run_until(lambda: may_act(device), 60)
+    world.change_blocks(100)
+    device.store.error_number = errno.ENOSPC
+    while world.now < HOUR:
+        device.start_agent()
+        world.run_for(600)
+    assert device.sum_bytes() > 30_000 / 4

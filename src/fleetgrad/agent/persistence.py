@@ -110,6 +110,13 @@ class Persistence:
                 address_list = bytes.fromhex(session.get("address_list", ""))
                 self._channel.set_address_list(shorten_unconfirmed_list(address_list))
         document = self._store.read("policy")
+        # A state directory with neither document is that of a new device.
+        if (
+            document
+            and not session
+            and (channel_copy := self._boot_store and self._boot_store.read("channel"))
+        ):
+            self._channel.restore(channel_copy, now)
         if document and document["owner"] == self._owner:
             self._restore_policies(document)
         elif (
@@ -274,7 +281,7 @@ class Persistence:
 
     def save_session(self, now: float) -> None:
         self._session_lease_id = self._saved_lease.lease_id if self._saved_lease else None
-        document = {
+        document: Document = {
             "owner": self._owner,
             "channel": self._channel.to_document(now),
             "outbox": self._outbox.to_document(),
@@ -285,7 +292,11 @@ class Persistence:
         }
         if address_list := self._channel.addresses.address_list:
             document["address_list"] = address_list.hex()
-        self._allowance.record_save(self._write_document("session", document), now)
+        is_saved = self._write_document("session", document)
+        if is_saved and self._boot_store is not None:
+            with contextlib.suppress(OSError):  # it only replaces a session that is lost within this boot
+                self._boot_store.write("channel", document["channel"])
+        self._allowance.record_save(is_saved, now)
 
     def save_policies(self) -> None:
         """Save a changed version, and a download at least after every `MAX_PARTS_PER_REQUEST` parts."""

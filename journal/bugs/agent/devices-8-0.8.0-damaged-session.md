@@ -1,0 +1,11 @@
+# devices-8 (0.8.0): a damaged `session` file renews the byte budget
+
+- **Found by** a model tester, who flipped one bit before each restart of the process.
+- **Symptom:** 22,411 bytes within a minute, with a budget of 20,000.
+- **Cause:** a damaged or absent session counted as an empty meter.
+- **Fix:** the runtime directory has a copy of the meter and the counter, which replaces a lost session. An empty state directory still starts a new device.
+- **Cost:** one write to a tmpfs with each save of the session.
+- **Test:** `test_budget_holds_if_the_session_is_lost_before_each_restart` in `tests/agent/test_budget.py`.
+
+**Still open** if the device also reboots, with an expected failure in `tests/known_issues/test_clients.py`. Nothing then records the last hour, so only an hour of silence would keep the budget.
+A second copy on the disk would double the agent's most frequent write.
