@@ -96,3 +96,17 @@ logger.error("first")
 logger.error("last")
 """
     assert subprocess.run([sys.executable, "-c", program], capture_output=True).stderr == b"first\nlast\n"
+
+
+@pytest.mark.slow
+def test_blocked_log_handler_does_not_block_the_exit_or_the_flush_of_another():
+    program = """
+import logging, logging.handlers, os, sys
+from fleetgrad.agent.runtime import logger
+buffered_handler = logging.handlers.MemoryHandler(10, target=logging.StreamHandler(sys.stdout))
+logging.basicConfig(handlers=[buffered_handler])
+logging.warning("buffered")
+logger.addHandler(logging.StreamHandler(os.fdopen(os.pipe()[1], "w")))
+logger.error("x" * 2**21)
+"""
+    assert subprocess.check_output([sys.executable, "-c", program], timeout=60) == b"buffered\n"

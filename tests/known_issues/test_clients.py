@@ -2,8 +2,6 @@
 
 import errno
 import itertools
-import subprocess
-import sys
 
 import pytest
 
@@ -21,18 +19,6 @@ def test_changing_address_does_not_delay_the_policy_on_a_read_only_disk():
     device.get_source_host = lambda: next(hosts)
     world.run_for(60)
     assert may_act(device)
-
-
-@pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason="outlier-5: logging.shutdown waits")
-def test_blocked_log_handler_does_not_block_the_exit():
-    program = """
-import logging, os
-from fleetgrad.agent.runtime import logger
-logging.basicConfig(stream=os.fdopen(os.pipe()[1], "w"))
-logger.error("x" * 2**21)
-"""
-    subprocess.run([sys.executable, "-c", program], timeout=20, check=True)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="followup-5: reservations block the credit")

@@ -11,6 +11,17 @@ _EXIT_TIMEOUT_SECONDS = 10.0
 _MAX_PENDING_RECORD_COUNT = 1000
 
 
+def _disable_blocked_handlers(logger: logging.Logger) -> None:
+    """Keep `logging.shutdown` from waiting for a handler of `logger`. It still closes the other handlers."""
+    for handler in logger.handlers:
+        if handler.lock and handler.lock.acquire(timeout=_HANDLER_TIMEOUT_SECONDS):
+            handler.lock.release()
+        else:
+            vars(handler).update(dict.fromkeys(("acquire", "flush", "close", "release"), lambda: None))
+    if logger.parent:
+        _disable_blocked_handlers(logger.parent)
+
+
 class _RecordDispatcher(logging.Filter):
     """Handles records in order in a daemon thread, which runs only while some are pending.
 
@@ -27,6 +38,8 @@ class _RecordDispatcher(logging.Filter):
         self._lock = threading.RLock()  # a signal handler may log
         self._records: deque[logging.LogRecord] = deque(maxlen=_MAX_PENDING_RECORD_COUNT)
         self._thread: threading.Thread | None = None
+        self._logger_name = ""
+        """Of the record that `_thread` handles."""
 
     def filter(self, record: logging.LogRecord) -> bool:
         """Queue `record`, and wait for it if it is the only one, so that an exit right after it keeps it."""
@@ -52,6 +65,8 @@ class _RecordDispatcher(logging.Filter):
             thread = self._thread
         if thread:
             thread.join(_EXIT_TIMEOUT_SECONDS)
+        if thread and thread.is_alive():
+            _disable_blocked_handlers(logging.getLogger(self._logger_name))
 
     def _take_record(self) -> logging.LogRecord | None:
         with self._lock:
@@ -62,6 +77,7 @@ class _RecordDispatcher(logging.Filter):
 
     def _handle_records(self) -> None:
         while record := self._take_record():
+            self._logger_name = record.name
             try:
                 logging.getLogger(record.name).handle(record)
             except Exception:  # `FileHandler` raises if it cannot open its file
