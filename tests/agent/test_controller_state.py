@@ -337,7 +337,12 @@ def test_blocked_write_does_not_block_the_setpoints(tmp_path, monkeypatch):
         controller._records._documents._writer.join()
     assert len(writer_threads) == 1
     choose_setpoint(1, 1)
-    assert {path.name for path in tmp_path.iterdir()} == {"control-state", "day-0", "day-1"}
+    assert {path.name for path in tmp_path.iterdir()} == {
+        "control-state",
+        "control-state-copy",
+        "day-0",
+        "day-1",
+    }
 
 
 def test_override_is_applied_and_saved_if_no_thread_can_start(tmp_path, monkeypatch):
@@ -349,4 +354,4 @@ def test_override_is_applied_and_saved_if_no_thread_can_start(tmp_path, monkeypa
     for hour in (1, 2):
         setpoints = controller.choose_setpoint(None, create_plan(32, 0), hour, Readings(24, 32, 0.5, 1), 22)
         assert setpoints.cooling == 22
-    assert {path.name for path in tmp_path.iterdir()} == {"control-state", "day-0"}
+    assert {path.name for path in tmp_path.iterdir()} == {"control-state", "control-state-copy", "day-0"}

@@ -105,7 +105,8 @@ def test_setpoints_bracket_the_override_for_any_log_of_an_earlier_release(period
 def test_mode_is_unknown_until_the_occupant_changes_the_override(tmp_path, is_damaged, calls, expected):
     choose_setpoints(create_controller(tmp_path), -5, 0, 21)
     if is_damaged:
-        (tmp_path / "control-state").write_bytes(b"damaged")
+        for name in ("control-state", "control-state-copy"):
+            (tmp_path / name).write_bytes(b"damaged")
     else:
         convert_to_release_0_6_0(tmp_path)
     results = [
@@ -118,6 +119,17 @@ def test_interlock_outlasts_an_upgrade(tmp_path):
     choose_setpoints(create_controller(tmp_path), 32, 0, 21, indoor=21)
     convert_to_release_0_6_0(tmp_path)
     assert choose_setpoints(create_controller(tmp_path), 32, 1, indoor=21) == (24, 20)
+
+
+@pytest.mark.parametrize(("is_copy_outdated", "expected"), [(False, (26, 12)), (True, (13, 11))])
+def test_current_copy_of_a_damaged_state_keeps_the_mode_of_a_setback(tmp_path, is_copy_outdated, expected):
+    choose_setpoints(create_controller(tmp_path), -5, 0, 12)
+    earlier_copy = (tmp_path / "control-state-copy").read_bytes()
+    choose_setpoints(create_controller(tmp_path), -5, 1, 12)
+    if is_copy_outdated:
+        (tmp_path / "control-state-copy").write_bytes(earlier_copy)
+    (tmp_path / "control-state").write_bytes(b"damaged")
+    assert choose_setpoints(create_controller(tmp_path), -5, 2, 12) == expected
 
 
 def log_firmware_rollback(directory, start_time):

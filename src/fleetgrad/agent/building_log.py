@@ -92,7 +92,7 @@ class DayLog:
         return record if is_adjacent and math.isfinite(record.setpoints[hour - 1]) else None
 
     def read_control_state(self) -> ControlState:
-        """Use the log if the file is absent or damaged, or if an earlier release has logged a call since."""
+        """Use the log if both files are unusable, or if an earlier release has logged a call since."""
 
         def decode_state(document: Document) -> ControlState | None:
             if self._legacy_checksum in (None, document.get("legacy_checksum")):
@@ -103,11 +103,17 @@ class DayLog:
 
         if state := self._documents.read_document("control-state", decode_state):
             return state
+        if (self._directory / "control-state").exists():
+            state = self._documents.read_document("control-state-copy", decode_state)
+            # Releases up to 0.8.0 do not update the copy.
+            if state and (not self or (state.time or 0) >= self._records[-1].latest_time):
+                return state
         return ControlState.from_log(self._records) if self or self.fault else ControlState()
 
     def save_control_state(self, state: ControlState) -> None:
         document = state.to_document() | {"legacy_checksum": self._legacy_checksum}
-        self._documents.write_document("control-state", document)
+        for name in ("control-state-copy", "control-state"):
+            self._documents.write_document(name, document)
 
     def save_day(self, record: DayRecord) -> None:
         self._documents.write_document(_get_file_name(record.sequence), record.to_document())
