@@ -4,6 +4,7 @@ import logging
 import subprocess
 import sys
 import threading
+import time
 
 import pytest
 
@@ -52,6 +53,8 @@ def test_log_on_a_frozen_disk_does_not_block_the_setpoints(tmp_path, monkeypatch
 
 def test_blocked_handler_hides_no_stop_and_no_rollback(tmp_path, monkeypatch, handler):
     monkeypatch.setattr("fleetgrad.agent.store.MonitoredFileStore.write", raise_error)
+    # With an unwritable disk, the first fetch needs minutes of uptime, which a new container lacks.
+    monkeypatch.setattr("fleetgrad.agent.runtime.read_boot_time", lambda: time.monotonic() - 3600)
     assert_runtime_follows_the_cluster(tmp_path, is_ready=handler.is_called.is_set)
     assert not handler.records
 
