@@ -44,6 +44,28 @@ def test_missing_weather_names_the_line_or_the_hour(read_file):
         read_file("weather_file", "start,price\n")
 
 
+@pytest.mark.parametrize(
+    ("path", "shift_hours"),
+    [(WEATHER_PATH, 7), (WEATHER_PATH, -2), (WEATHER_PATH.parents[2] / "scenarios/year/weather.epw", 1)],
+)
+def test_weather_whose_daylight_contradicts_its_zone_is_refused(read_file, path, shift_hours):
+    """user-6 (0.8.0)."""
+    lines = [line.split(",") for line in path.read_text().splitlines()]
+    read_file("weather_file", "\n".join(map(",".join, lines)))
+    for fields, irradiance in zip(lines[8:], np.roll([f[13] for f in lines[8:]], shift_hours), strict=True):
+        fields[13] = irradiance
+    with pytest.raises(InputError, match="hours from solar noon"):
+        read_file("weather_file", "\n".join(map(",".join, lines)))
+
+
+@pytest.mark.parametrize("minute", [34, 54, 59])
+def test_tariff_may_change_at_any_minute(read_file, minute):
+    """user-9 (0.8.0)."""
+    text = f"start,end,price\n01:{minute},07:{minute},0.1\n07:{minute},01:{minute},0.4\n"
+    prices = read_file("tariff_file", text).prices
+    np.testing.assert_allclose(prices[[1, 7], 0], [0.1 + 0.005 * minute, 0.4 - 0.005 * minute])
+
+
 def test_daily_tariff_repeats_and_averages_within_the_hour(read_file):
     prices = read_file("tariff_file", "start,price\n21:00,0.1\n15:30,0.3\n").prices
     expected = np.array([0.1] * 15 + [0.2] + [0.3] * 5 + [0.1] * 3)

@@ -111,7 +111,8 @@ def test_unknown_word_is_never_ignored_without_a_message(tmp_path, caplog, heade
     [
         ("notes", ["", "Heat wave (104 °F)", "CAISO Flex Alert"]),
         ("reason", ["grid emergency", "high prices", "grid emergency"]),
-        ("event_id", ["EV-001", "EV-002", "EV-002"]),
+        ("program_id", ["EV-001", "EV-002", "EV-002"]),
+        ("event_id", ["EV-001", "EV-002", "EV-003"]),
         ("id", ["c9bf9e57-dead-4c89-bafb-ff5af830be8a", "7", "evt8"]),
         ("name", ["Murrow event 1", "Murrow event 2", "Murrow July peak"]),
         ("utility", ["Murrow Grid"] * 3),
@@ -131,3 +132,39 @@ def test_note_of_a_cancelled_row_is_not_examined(tmp_path, caplog):
 def test_mark_in_a_column_without_a_header_is_refused(tmp_path, values):
     with pytest.raises(InputError, match="has no header"):
         read_hours(tmp_path, ",id", [f"{value},{index + 1}" for index, value in enumerate(values)])
+
+
+def read_revisions(directory, header, *rows, **settings):
+    """Each row is (ID, first hour, last hour, further cells)."""
+    lines = [",".join([n, f"2026-07-13 {a}:00", f"2026-07-13 {b}:00", *cells]) for n, a, b, *cells in rows]
+    return InputFiles(directory).read_event_hours("\n".join([header, *lines]), **settings)
+
+
+@pytest.mark.parametrize(
+    ("header", "first_row", "second_row"),
+    [
+        ("event_id,start,end,status", ("1", 13, 17, "scheduled"), ("1", 17, 19, "completed")),
+        ("event_id,start,end,status", ("1", 16, 17, "scheduled"), ("1", 17, 18, "completed")),
+        ("event_id,start,end,status", ("1", 13, 17, "scheduled"), ("1", 13, 14, "cancelled")),
+        ("eventID,start,end", ("1", 13, 17), ("1", 17, 19)),
+        ("Event Number,start,end", ("1", 13, 17), ("1", 14, 16)),
+        ("id,start,end", ("a", 9, 10), ("a", 17, 18)),
+        ("event_id,start,end,cancelled_at", ("1", 13, 17, ""), ("1", 13, 17, "2026-07-13 14:00")),
+        ("event_id,start,end,region", ("1", 13, 17, "all"), ("1", 17, 19, "north")),
+        ("event_id,start,end,region,revision_id", ("1", 13, 17, "north", "7"), ("1", 13, 17, "south", "8")),
+    ],
+)
+def test_revisions_of_one_event_are_refused(tmp_path, header, first_row, second_row):
+    """user-5 (0.8.0)."""
+    with pytest.raises(InputError, match="has the same event; keep only its latest revision"):
+        read_revisions(tmp_path, header, first_row, second_row)
+
+
+def test_one_event_may_have_several_rows(tmp_path):
+    header = "event_id,start,end"
+    assert read_revisions(tmp_path, header, ("1", 16, 17), ("1", 17, 18), ("1", 17, 18)) == [16, 17]
+    rows = ("1", 13, 15, "north"), ("1", 14, 16, "south")
+    assert read_revisions(tmp_path, f"{header},region", *rows) == [13, 14, 15]
+    rows = ("1", 7, 8), ("1", 17, 18)
+    assert read_revisions(tmp_path, header, *rows, ignored_columns=("event_id",)) == [7, 17]
+    assert read_revisions(tmp_path, "program_id,start,end", *rows) == [7, 17]

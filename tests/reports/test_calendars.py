@@ -35,7 +35,7 @@ def test_update_adds_past_events_but_changes_no_past_price(tmp_path, monkeypatch
             patch.setattr("time.time", lambda: float(STARTS[hour_index]))
             update_job(cluster.archive, replace(job, environment=replace(job.environment, calendar=calendar)))
         experiment = find_experiment(history, readings.names, STARTS[0], STARTS[48])
-        report = create_report(readings, experiment, UTC, *_read_rollout(cluster.operators[0])[1:])
+        report = create_report(readings, experiment, UTC, *_read_rollout(cluster.operators[0])[1:5])
         return (
             report.metrics["cost"].acting.value,
             report.metrics["event_kw"].acting.value,

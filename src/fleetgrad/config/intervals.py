@@ -262,7 +262,8 @@ class TimeColumns:
         ends = np.where(early > starts, early, late)
         # The first of two rows 02:00 to 03:00 ends when the clocks go back, not an hour later.
         ends -= (second - first) * (is_repeated & (starts == first) & (early == late))
-        ends = starts + duration if duration else _round_inclusive_ends(ends)
+        is_boundary = np.isin(ends % HOUR_SECONDS, starts % HOUR_SECONDS)  # so it is not an inclusive end
+        ends = starts + duration if duration else np.where(is_boundary, ends, _round_inclusive_ends(ends))
         is_end_ambiguous = (early < late) & ((duration > 0) | (ends <= starts))
         for index in np.flatnonzero((ends <= starts) & (first <= second) & ~is_end_ambiguous).tolist():
             problem = f"not after start={self._texts['start'][index]!r}"

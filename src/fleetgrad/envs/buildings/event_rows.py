@@ -1,11 +1,16 @@
-"""Which rows of an events file are events. Invariant: a flag or a status is applied or refused."""
+"""Which rows of an events file are events. Invariant: a flag, status or revision is applied or refused."""
 
 import logging
 import re
+from collections import defaultdict
+from collections.abc import Iterator
+from itertools import chain, pairwise
 from pathlib import Path
 
+from fleetgrad.arrays import FloatArray
 from fleetgrad.config.columns import TIME_PATTERNS, TIME_SUFFIX, Roles, Schema, create_unnamed_column_error
 from fleetgrad.config.environment import FileFormat
+from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS
 from fleetgrad.config.switches import FALSE, TRUE, is_varying_flag
 from fleetgrad.config.tables import Table, normalize_name
 from fleetgrad.envs.buildings.event_texts import (
@@ -14,6 +19,7 @@ from fleetgrad.envs.buildings.event_texts import (
     describe_unexplained_text,
     find_unexplained_text,
 )
+from fleetgrad.errors import InputError
 
 DEVICE_COLUMN = re.compile(
     r"(target_)?(device|meter|agent|ven|resource|target|site|building|home)(_?(id|name))?s?"
@@ -42,6 +48,11 @@ _ACTIVE_STATUS = re.compile(
     f"(?i)|far|near|active|called|completed?|confirmed|dispatched|scheduled|upcoming|ended|finished|enabled|{TRUE}"
 )
 _NO_EVENT = re.compile(f"(?i){FALSE}|none|normal|non.?event|baseline|control|forecast|proposed|tentative")
+
+_EVENT_ID_COLUMN = re.compile(r"((dr|oadr|ei)_?)?event_?(u?u?id|number|no|nr|ref|reference|key)|u?u?id|mrid")
+_REVISION_COLUMN = re.compile(r".*(revision|modification|modified|updated|version).*")
+_MAX_POSTPONEMENT_SECONDS = 60 * DAY_SECONDS
+"""Rows of one ID that are further apart are events of different seasons."""
 
 logger = logging.getLogger(__name__)
 
@@ -91,6 +102,54 @@ def _find_cancelled_rows(table: Table, roles: Roles, file_format: FileFormat) ->
     return indexes
 
 
+def _group_revisions(table: Table, roles: Roles, file_format: FileFormat) -> Iterator[tuple[str, list[int]]]:
+    """Yield an ID's column, and each group of rows that have one event's ID and may call the same devices."""
+    names = _SCHEMA.list_unread_columns(table.columns, roles, file_format)
+    targets = [table.columns[name] for name in table.columns if TARGET_COLUMN.fullmatch(name)]
+    revisions = [table.columns[name] for name in names if _REVISION_COLUMN.fullmatch(name)]
+    for name in filter(_EVENT_ID_COLUMN.fullmatch, names):
+        events = defaultdict[str, defaultdict[tuple[str, ...], list[int]]](lambda: defaultdict(list))
+        for index, event_id in enumerate(table.columns[name]):
+            events[event_id][tuple(texts[index].casefold() for texts in targets)].append(index)
+        for groups in (groups for event_id, groups in events.items() if event_id):
+            indexes = sorted(chain(*groups.values()))
+            is_revised = any(len({texts[index] for index in indexes}) > 1 for texts in revisions)
+            if is_revised or any(set(target) <= {"", "all"} for target in groups):
+                groups = defaultdict(list, {(): indexes})
+            yield from ((name, group) for group in groups.values() if len(group) > 1)
+
+
+def _create_revision_error(table: Table, name: str, index: int, other_index: int) -> InputError:
+    problem = (
+        f"line {table.line_numbers[other_index]} has the same event; keep only its latest revision. If these "
+        f'are separate events, add "{name}" to ignored_columns in {_SCHEMA.format_key}'
+    )
+    return table.create_error(index, name, problem)
+
+
+def refuse_revisions(
+    table: Table, roles: Roles, file_format: FileFormat, starts: FloatArray, ends: FloatArray
+) -> None:
+    """Rows of one event must be equal, or be its adjacent intervals of up to an hour, in one state."""
+    names = [roles[role] for role in ("announced", "cancelled") if role in roles]
+    names += filter(
+        _REVISION_COLUMN.fullmatch, _SCHEMA.list_unread_columns(table.columns, roles, file_format)
+    )
+    statuses = table.columns.get(roles.get("status", ""), ())
+    for id_name, indexes in _group_revisions(table, roles, file_format):
+        for first, second in pairwise(sorted(indexes, key=starts.__getitem__)):
+            is_equal = (starts[first], ends[first]) == (starts[second], ends[second])
+            is_next_interval = (
+                ends[first] == starts[second]
+                and max(ends[first] - starts[first], ends[second] - starts[second]) <= HOUR_SECONDS
+                and not (statuses and statuses[first] != statuses[second])
+            )
+            is_same_state = all(table.columns[name][first] == table.columns[name][second] for name in names)
+            is_reused_id = starts[second] - ends[first] > _MAX_POSTPONEMENT_SECONDS
+            if not (is_reused_id or ((is_equal or is_next_interval) and is_same_state)):
+                raise _create_revision_error(table, id_name, second, first)
+
+
 def read_event_rows(path: Path, file_format: FileFormat) -> tuple[Table, Roles, int]:
     """Return (the rows that no flag or status switches off, the roles, the count of the other rows)."""
     table, roles = _SCHEMA.read_rows(path, file_format)
@@ -103,6 +162,9 @@ def read_event_rows(path: Path, file_format: FileFormat) -> tuple[Table, Roles, 
     for index in (index for index in indexes if keys[index] in cancelled_lines):
         problem = f"line {cancelled_lines[keys[index]]} cancels the same event; keep only its latest row"
         raise table.create_error(index, roles["start"], problem)
+    for name, group in _group_revisions(table, roles, file_format):
+        if (cancelled := cancelled_indexes.intersection(group)) and (active := set(group) - cancelled):
+            raise _create_revision_error(table, name, min(active), min(cancelled))
     table = table.select_rows(indexes)
     _SCHEMA.refuse_significant_columns(path, table.columns, roles, file_format)
     _check_unread_columns(table, roles, file_format)

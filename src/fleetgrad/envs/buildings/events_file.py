@@ -10,7 +10,7 @@ from fleetgrad.arrays import FloatArray
 from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns
 from fleetgrad.config.switches import FALSE
-from fleetgrad.envs.buildings.event_rows import read_event_rows
+from fleetgrad.envs.buildings.event_rows import read_event_rows, refuse_revisions
 from fleetgrad.envs.buildings.step_function import StepFunction
 from fleetgrad.errors import InputError
 from fleetgrad.estimation.building_model.days import HOUR_COUNT, HOURS, Events
@@ -46,6 +46,7 @@ def read_events(
     intervals = times.parse_intervals()
     starts, ends = intervals.starts, intervals.ends
     assert ends is not None
+    refuse_revisions(table, roles, file_format, starts, ends)
     is_late = starts >= hour_starts.max() + HOUR_SECONDS
     is_used = ~is_late & (ends > hour_starts.min())
     times.require_exact_starts(intervals, is_used)

@@ -1,5 +1,6 @@
 """Reading EnergyPlus weather (EPW): eight header lines, then comma-separated records in standard time."""
 
+import contextlib
 import csv
 import re
 from datetime import datetime, timedelta, timezone
@@ -18,16 +19,29 @@ _HEADER_LINE_COUNT = 8
 # (field index, lowest, highest). The format marks missing values with 99.9 °C and 9999 Wh/m².
 _FIELDS = {"temp_air": (6, -70, 70), "ghi": (13, 0, 2000)}
 _MIN_FIELD_COUNT = 15  # one more than are read, so that a truncated value is noticed
+_MAX_NIGHT_IRRADIANCE = 5.0
+_MAX_ERROR_HOURS, _MAX_YEAR_ERROR_HOURS = 1.4, 0.8
+"""Values at a record's end shift daylight by 0.5 h. Whole hours and the equation of time cancel in a year."""
 
 
-def _find_time_zone(location: list[str]) -> float:
-    """Return the ninth field, or the third after the station number if a comma in a name has shifted that."""
+def _parse_location(location: list[str]) -> tuple[float, float]:
+    """Return (the UTC offset, the hour of solar noon). A comma in a name may have shifted the fields.
+
+    A longitude of 0 may stand for an unknown one.
+    """
     station_index = next((i for i in (6, 7) if re.fullmatch(r" *\d{5,6} *", location[i])), 5)
     latitude, longitude, hours = map(float, location[station_index + 1 : station_index + 4])
     is_near_solar_time = hours * longitude == 0 or abs((hours - longitude / 15 + 12) % 24 - 12) <= 3.5
     if not (abs(latitude) <= 90 and is_near_solar_time and -12 <= hours <= 14 and hours % 0.25 == 0):
         raise ValueError(location)
-    return hours
+    return hours, (12 + hours - longitude / 15) % 24 if longitude else 12
+
+
+def _is_daylight(irradiance_text: str) -> bool:
+    """An invalid value is refused only if its hour is used."""
+    with contextlib.suppress(ValueError):
+        return _MAX_NIGHT_IRRADIANCE < float(irradiance_text) <= _FIELDS["ghi"][2]
+    return False
 
 
 class _WeatherFile:
@@ -38,7 +52,8 @@ class _WeatherFile:
             location, periods = (next(csv.reader([lines[index][:1000].upper()])) for index in (0, 7))
             if "LOCATION" not in location[0] or "DATA PERIODS" not in periods[0]:
                 raise ValueError("other header lines")
-            self._standard_time = timezone(timedelta(hours=_find_time_zone(location)))
+            offset_hours, noon_hour = _parse_location(location)
+            self._standard_time = timezone(timedelta(hours=offset_hours))
             self._records_per_hour = int(periods[2])
         except (IndexError, ValueError, OverflowError) as error:
             raise InputError(
@@ -53,6 +68,27 @@ class _WeatherFile:
             year, month, day, hour = map(int, fields[:4])
             years = self._records.setdefault((month, day, hour), {})
             years.setdefault(year, []).append((line_number, fields))
+        self._check_daylight(noon_hour)
+
+    def _check_daylight(self, noon_hour: float) -> None:
+        """The middle of the hours with irradiance does not depend on clouds. A polar day has none."""
+        hours = [
+            hour - 1 + (index + 0.5) / len(records)
+            for (_, _, hour), years in self._records.items()
+            for records in years.values()
+            for index, (_, fields) in enumerate(records)
+            if _is_daylight(fields[_FIELDS["ghi"][0]])
+        ]
+        if len(self._records) < 48 or not hours:
+            return
+        direction = np.exp(2j * np.pi * (np.array(hours) - noon_hour) / 24).mean()
+        error_hours = float(np.angle(direction)) * 12 / np.pi
+        max_hours = _MAX_YEAR_ERROR_HOURS if len(self._records) >= 8000 else _MAX_ERROR_HOURS
+        if abs(direction) > 0.15 and abs(error_hours) > max_hours:
+            raise InputError(
+                f"{self._path}: its daylight is centred {error_hours:+.1f} hours from solar noon at the "
+                "longitude and time zone of LOCATION; set its field 9 to the rows' zone, such as 0 for UTC"
+            )
 
     def _find_records(self, moment: datetime, is_required: bool) -> list[Row]:
         """The year matters only if the file has the hour in several, since a typical year mixes years."""
