@@ -1,4 +1,6 @@
+import asyncio
 import os
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -16,10 +18,12 @@ from fleetgrad.coordinator.entries import (
     encode_entry,
 )
 from fleetgrad.coordinator.rollback import create_rollback
+from fleetgrad.coordinator.state import create_entry
 from fleetgrad.deployment.verification import verify_log
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.changes import devices, writes
+from fleetgrad.server.admin.monitoring import status
 from fleetgrad.server.admin.monitoring.events import EventHistory
 from fleetgrad.server.admin.monitoring.returns import MAX_POINT_COUNT, sample_versions
 from fleetgrad.server.admin.monitoring.round_statistics import RoundStatistics
@@ -159,6 +163,32 @@ def test_automatic_rollback_stays_among_the_events_after_many_others(coordinator
     assert [e.details for e in events if e.is_automatic] == [
         "version 1 as version 4; automatic: return_dropped"
     ]
+
+
+def test_rollback_of_an_operator_is_not_automatic_whatever_its_reason(coordinator):
+    archive = coordinator.archive
+    entry = decode_entry(create_entry(archive.state, create_rollback(archive, 1, "automatic: nightly"), 0.0))
+    archive.append_entries([encode_entry(replace(entry, operator="ann"))])
+    assert not EventHistory().update_events(archive)[0].is_automatic
+
+
+def test_metrics_omit_the_round_trip_of_a_removed_replica(monkeypatch):
+    async def measure_round_trip_seconds(*_):
+        return 0.5
+
+    async def fetch_report(_):
+        return None
+
+    monkeypatch.setattr(status, "measure_round_trip_seconds", measure_round_trip_seconds)
+    replicas = [SimpleNamespace(name=name, host="", supervisor_port=0) for name in "abc"]
+    config = SimpleNamespace(name="a", replicas=replicas, election_timeout_ms=1000)
+    monkeypatch.setattr(status.StatusCollector, "_config", config)
+    collector = status.StatusCollector(*[None] * 5)
+    collector.fetch_report = fetch_report
+    for expected_names in (["b", "c"], ["b"]):
+        asyncio.run(collector.fetch_reports())
+        assert list(collector.round_trip_seconds) == expected_names
+        replicas.pop()
 
 
 def test_return_samples_hold_the_current_version_across_pauses_and_a_restore(coordinator):

@@ -22,7 +22,9 @@ def _create_event(archive: Archive, entry: Entry) -> TrainingEvent:
         action=description.action,
         details=description.details,
         version=entry.step.version if entry.step else None,
-        is_automatic=isinstance(body, Rollback) and body.reason.startswith(AUTOMATIC_ROLLBACK_PREFIX),
+        is_automatic=isinstance(body, Rollback)
+        and not entry.operator
+        and body.reason.startswith(AUTOMATIC_ROLLBACK_PREFIX),
     )
 
 

@@ -98,6 +98,8 @@ class StatusCollector:
     async def fetch_reports(self) -> dict[str, ReplicaReport | None]:
         await asyncio.gather(*map(self._measure_link, self._config.replicas))
         replicas = self._config.replicas
+        for name in self.round_trip_seconds.keys() - {replica.name for replica in replicas}:
+            del self.round_trip_seconds[name]
         reports = await asyncio.gather(*map(self.fetch_report, replicas))
         return {replica.name: report for replica, report in zip(replicas, reports, strict=True)}
 
