@@ -1,0 +1,35 @@
+# `--wait` concerns one command
+
+Closes limits-2, limits-3, review-4 and dashboard-8 of release 0.8.0, which model testers found.
+
+## Problem
+
+The wait compared two counts of the whole fleet. Either could change for other reasons than the command: an earlier stop, a revocation, or silence.
+
+## Whose devices
+
+| Option | Result |
+|---|---|
+| Rows whose `stop_index` is at least the command's index | The steps of another ramp and later stops count too |
+| A list of the devices, taken at the command | State for each waiting client, which a failover loses |
+| **Each row names the command that stopped or scheduled it, and the last one that changed the schedule** | Any replica can answer. A stop that takes over a ramp completes both waits |
+
+Only the command's own devices count as stopped, but every unstopped device with its labels is pending. A repeated command thus waits for all that remain online.
+I considered letting it inherit the previous stop. That is limits-2 again, if the previous stop was of other devices.
+The log has no ID of a command, so a revocation or enrolment continues the previous one's stop if that had at least 1,000 devices and is under 30 s old.
+
+## Silence
+
+| Option | Result |
+|---|---|
+| Only devices that are online now | A blocked port is a success after 10 minutes |
+| That, but 0 of 0 fails | One device that answers hides all others |
+| Devices that were online within 10 minutes of their own step | A port that is blocked between two steps of a long ramp is a success |
+| Only the devices that have been online since the command | Those that stopped and left hide online devices that act, which is limits-3 |
+| **The share must hold for both the first and the last set** | Chosen |
+
+A device that leaves cannot be told from one that is cut off, and both keep acting. So a fleet with short sessions can miss 95%, and a wait without a timeout would never end.
+It exits with 1 once no online device is pending, and says how many went offline.
+
+My first version still succeeded after an outage: all devices were offline, and the first to return acknowledged at once. If a round was over 5 minutes late, a command in the next 10 minutes now awaits the devices from before.
+A blocked agent port leaves no such trace in the log. If it was blocked for 10 minutes before the command, and opens during the wait, the first devices can still complete it.
