@@ -275,7 +275,9 @@ groups:
           runbook: docs/runbook.md#fleetgraddiskfilling
 
       - alert: FleetgradRepositoryUnavailable
-        expr: max by (job) (fleetgrad_repository_available) == 0 unless max by (job) (fleetgrad_fenced) == 1
+        expr: >-
+          max by (job) (fleetgrad_repository_available unless on (job, instance) instance:fleetgrad_ready:lagging) == 0
+          unless max by (job) (fleetgrad_fenced) == 1
         for: 1m
         labels: {severity: critical}
         annotations:

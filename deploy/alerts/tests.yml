@@ -260,6 +260,18 @@ tests:
         eval_time: 31m
         exp_samples: [{labels: '{alertname="FleetgradFenced"}', value: 1}]
 
+  - name: only an isolated replica reaches the repository
+    interval: 1m
+    input_series:
+      - {series: 'fleetgrad_ready{job="fleetgrad", instance="a"}', values: 1x10}
+      - {series: 'fleetgrad_ready{job="fleetgrad", instance="b"}', values: 0x10}
+      - {series: 'fleetgrad_repository_available{job="fleetgrad", instance="a"}', values: 0x10}
+      - {series: 'fleetgrad_repository_available{job="fleetgrad", instance="b"}', values: 1x10}
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="FleetgradRepositoryUnavailable", alertstate="firing"})
+        eval_time: 3m
+        exp_samples: [{labels: '{}', value: 1}]
+
   - name: a majority overrules the simulator
     interval: 1m
     input_series:

@@ -234,7 +234,7 @@ def test_simulated_fleet_is_refused_by_a_cluster_with_a_real_device(run, admin):
     assert admin.get_status().enrolled_count == enrolled_count
 
 
-def test_backup_reports_damage_to_its_old_entries_within_a_day(run, admin, tmp_path):
+def test_backup_reports_damage_to_its_old_entries_within_a_day(run, admin, tmp_path, monkeypatch):
     enrol_wire_device(admin, "backed-up")
     admin.resume_training()  # so that the enrolment is not the backup's last entry
     run("backup", "create", tmp_path)
@@ -242,7 +242,10 @@ def test_backup_reports_damage_to_its_old_entries_within_a_day(run, admin, tmp_p
     run("backup", "create", tmp_path)
     archive_path = tmp_path / ARCHIVE_FILE
     archive_path.write_bytes(archive_path.read_bytes().replace(b"backed-up", b"backed-UP"))
-    run("backup", "create", tmp_path)  # the previous run's verification is recent
+    with pytest.raises(DamagedArchiveError, match="back up to a new directory"):
+        run("backup", "create", tmp_path)
+    monkeypatch.setattr("fleetgrad.deployment.backup.is_large_archive", lambda _: True)
+    assert run("backup", "create", tmp_path)["verification_age_seconds"] > 0
     os.utime(tmp_path / VERIFICATION_FILE, (0, 0))
     for _ in range(2):
         with pytest.raises(DamagedArchiveError, match="back up to a new directory"):

@@ -13,7 +13,7 @@ from fleetgrad.coordinator.entries import MAX_ISOLATION_SECONDS
 from fleetgrad.deployment.addresses import assign_addresses
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import RefusalReason
-from fleetgrad.server.admin.repository import RepositoryMonitor
+from fleetgrad.server.admin.repository import RepositoryMonitor, summarize_uploads
 from fleetgrad.server.archiver.client import ArchiverClient, UploadStatus
 from fleetgrad.server.archiver.upload import UploadService
 from fleetgrad.server.gateway.service import GatewayService
@@ -124,3 +124,11 @@ def test_new_directory_must_be_the_same_on_a_majority_of_hosts(
     monitor = RepositoryMonitor(config, None, SimpleNamespace(state=state))
     with contextlib.nullcontext() if is_shared else pytest.raises(InputError, match="mount it at that path"):
         asyncio.run(monitor.check_is_shared("/share/production"))
+
+
+@pytest.mark.parametrize(
+    ("head_index", "expected"), [(2, "unreachable"), (6, "available"), (None, "available")]
+)
+def test_archiver_without_the_new_entries_does_not_make_the_repository_available(state, head_index, expected):
+    uploads = [UploadStatus("id", 2, head_index=head_index), UploadStatus("id", 1, error="403", head_index=7)]
+    assert summarize_uploads(state, uploads, 0.0).state == expected

@@ -5,6 +5,7 @@ replica's file, and is then extended by applying the log, so an interrupted run 
 """
 
 import contextlib
+import math
 import sqlite3
 import time
 from collections.abc import Iterator
@@ -23,7 +24,12 @@ from fleetgrad.repository.stores import is_url
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.documents import ServerKey
 from fleetgrad.server.admin_client import AdminClient, UnavailableError
-from fleetgrad.server.archiver.verification import receive_archive_file, remove_database, verify_archive
+from fleetgrad.server.archiver.verification import (
+    is_large_archive,
+    receive_archive_file,
+    remove_database,
+    verify_archive,
+)
 from fleetgrad.server.files import (
     create_directory_durably,
     get_staging_path,
@@ -55,6 +61,8 @@ class BackupReport(msgspec.Struct, frozen=True):
     version: int
     copied_entry_count: int
     size_bytes: int
+    verification_age_seconds: int = 0
+    """Since the last check of the old entries. It is 0 unless the backup is too large to check each time."""
 
 
 class BackupSource(msgspec.Struct, frozen=True):
@@ -125,16 +133,20 @@ def _copy_new_entries(client: AdminClient, archive: Archive) -> None:
         archive.append_entries(page)
 
 
-def _verify_if_due(backup_directory: Path) -> None:
-    """Appending reads few old rows, so their damage would otherwise be found only by a restore."""
+def _verify_if_due(backup_directory: Path, is_new: bool) -> int:
+    """Return the age of the last verification. Appending reads few old rows, so it misses their damage."""
     path = backup_directory / VERIFICATION_FILE
-    if path.exists() and abs(time.time() - path.stat().st_mtime) < _VERIFICATION_INTERVAL_SECONDS:
-        return
+    age_seconds = abs(time.time() - path.stat().st_mtime) if path.exists() else math.inf
+    if (
+        is_new or is_large_archive(backup_directory / ARCHIVE_FILE)
+    ) and age_seconds < _VERIFICATION_INTERVAL_SECONDS:
+        return 0 if is_new else math.ceil(age_seconds)
     try:
         verify_archive(backup_directory / ARCHIVE_FILE)
     except DamagedArchiveError as error:
         raise DamagedArchiveError(f"{error}; check the disk, and back up to a new directory") from error
     path.touch(0o600)
+    return 0
 
 
 def _save_server_key(client: AdminClient, archive: Archive | None, backup_directory: Path) -> None:
@@ -207,7 +219,7 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
                     write_cluster_record(archive, record)
                 state = archive.state
             _write_source(client, backup_directory)
-            _verify_if_due(backup_directory)
+            age_seconds = _verify_if_due(backup_directory, is_new)
         # The backup is complete, also if this fails.
         with contextlib.suppress(InputError, UnavailableError):
             client.send_request(api.ReportBackup(), bool)
@@ -217,6 +229,7 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
             version=state.version,
             copied_entry_count=state.head_index - previous_index,
             size_bytes=archive_path.stat().st_size,
+            verification_age_seconds=age_seconds,
         )
 
 

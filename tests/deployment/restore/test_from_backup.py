@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from fleetgrad.config.replica import load_endpoints
 from fleetgrad.coordinator.entries import Fenced
 from fleetgrad.deployment import backup
 from fleetgrad.errors import InputError
@@ -68,6 +69,12 @@ def test_restore_without_a_choice_changes_nothing_and_names_the_three(
     with pytest.raises(InputError, match=r"--take-over.* --allow-running-original.* --fork"):
         cluster.restore_backup(backup_directory, *options)
     assert read_files(cluster.root) == files
+
+
+def test_takeover_from_a_backup_keeps_the_addresses(cluster):
+    expected_endpoints = load_endpoints(cluster.directory)
+    cluster.restore_backup(cluster.create_backup(), "--take-over")
+    assert load_endpoints(cluster.directory) == expected_endpoints
 
 
 def test_fork_of_a_readable_repository_is_refused(cluster):

@@ -21,6 +21,7 @@ from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.repository_contact import RepositoryContact
 
 _RETRY_SECONDS = 0.1
+_MAX_ARCHIVE_LAG_ENTRIES = 3
 _ABSENCE_DETAIL = (
     "this cluster has no repository yet; upgrade every replica, and on several hosts then run "
     "`fleetgrad repository init URL`"
@@ -30,7 +31,7 @@ _ABSENCE_DETAIL = (
 def summarize_uploads(
     state: State, uploads: list[UploadStatus], contact_age_seconds: float
 ) -> RepositoryStatus:
-    """One archiver that reaches the repository suffices."""
+    """One archiver that reaches the repository suffices, unless it lacks what the others fail to send."""
     if (link := state.repository) is None:
         return RepositoryStatus("", "absent", state.head_index, None, _ABSENCE_DETAIL)
     uploads = [upload for upload in uploads if upload.repository_id == link.repository_id]
@@ -38,8 +39,12 @@ def summarize_uploads(
     name, detail = "available", ""
     if fence_reason := state.fence_reason or max((upload.fence_reason for upload in uploads), default=""):
         name, detail = "fenced", fence_reason
-    elif all(upload.error for upload in uploads):
-        name, detail = "unreachable", uploads[0].error if uploads else NO_ARCHIVER_DETAIL
+    elif not uploads:
+        name, detail = "unreachable", NO_ARCHIVER_DETAIL
+    elif failures := [upload for upload in uploads if upload.error]:
+        min_index = max(upload.head_index or 0 for upload in failures) - _MAX_ARCHIVE_LAG_ENTRIES
+        if all(u.error or (u.head_index is not None and u.head_index < min_index) for u in uploads):
+            name, detail = "unreachable", failures[0].error
     return RepositoryStatus(link.url, name, lag_entries, round(contact_age_seconds, 1), detail)
 
 

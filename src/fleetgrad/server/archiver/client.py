@@ -67,6 +67,8 @@ class UploadStatus(msgspec.Struct, frozen=True):
     contact_age_seconds: float = math.inf
     closed_change_index: int = 0
     """The last `RepositoryChange` entry that the previous repository is known to hold."""
+    head_index: int | None = None
+    """Of the archive. Release 0.8.0 omits it."""
 
 
 class KeyReadiness(enum.StrEnum):

@@ -176,6 +176,7 @@ class UploadService:
             fence_reason=self._fence_reason,
             contact_age_seconds=now - contact_time,
             closed_change_index=self._closed_change_index,
+            head_index=self._archiver.state.head_index if self._archiver.state else 0,
         )
 
     async def _handle_status(self, _: web.Request) -> web.Response:
