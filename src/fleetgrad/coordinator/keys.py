@@ -107,9 +107,16 @@ def open_secrets(state: State, private_key: bytes) -> ClusterSecrets:
     return replace(secrets, slot_secrets=tuple(slot_secrets))
 
 
-def create_first_keys(private_key: bytes, root_public_key: bytes, generation: int = 0) -> ServerKeys:
+def create_first_keys(
+    private_key: bytes,
+    root_public_key: bytes,
+    generation: int = 0,
+    earlier_private_keys: tuple[bytes, ...] = (),
+) -> ServerKeys:
     """Return those of a new fleet."""
-    wrapped_secrets = _wrap_secrets(_generate_secrets(), private_key)
+    wrapped_secrets = _wrap_secrets(
+        replace(_generate_secrets(), earlier_private_keys=earlier_private_keys), private_key
+    )
     current = describe_key(generation, private_key)
     return ServerKeys(current, generation, root_public_key, os.urandom(FLEET_ID_SIZE), wrapped_secrets)
 
@@ -172,11 +179,18 @@ def create_replacement(
 
 
 def create_restored_keys(
-    committed: CommittedState, keys: ServerKeys, private_key: bytes, unix_time: float
+    committed: CommittedState,
+    keys: ServerKeys,
+    private_key: bytes,
+    unix_time: float,
+    earlier_private_keys: tuple[bytes, ...] = (),
 ) -> KeyChange:
-    """Record the new key of a restore. It has no signature, so no device follows until a replacement."""
+    """Record the new key of a restore. It has no signature, so no device follows until a replacement.
+
+    `earlier_private_keys` open the repositories that may have the only copy of pruned rounds.
+    """
     generation = allocate_generation(committed, keys, unix_time)
-    new_keys = create_first_keys(private_key, keys.root_public_key, generation)
+    new_keys = create_first_keys(private_key, keys.root_public_key, generation, earlier_private_keys)
     return KeyChange(KeyAction.REPLACEMENT, replace(new_keys, fleet_id=keys.fleet_id))
 
 

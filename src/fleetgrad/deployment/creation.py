@@ -91,6 +91,7 @@ def create_cluster(
     repository_url: str | None = None,
     extra_files: Mapping[str, bytes] = {},
     replica_settings: Mapping[str, Any] = {},
+    earlier_private_keys: tuple[bytes, ...] = (),
 ) -> ClusterLayout:
     """Write a cluster's credentials, configuration and initial archives, and upload its log.
 
@@ -104,6 +105,7 @@ def create_cluster(
         repository_url: Of a new repository, by default a directory. A takeover continues its own instead.
         extra_files: Contents by their paths in `directory`.
         replica_settings: Further keys of each `replica.toml`.
+        earlier_private_keys: Those that open the log's repositories. A test cluster does not get them.
     """
     layout = ClusterLayout(directory.absolute())
     if repository_url is not None and Path(normalize_url(repository_url)).is_relative_to(layout.directory):
@@ -127,7 +129,15 @@ def create_cluster(
                 },
             )
             create_link = partial(staging.create_repository, repository_url, bytes(server_key), deployment)
-            _write_log(archive_path, source, addresses, create_link, bytes(server_key), paths.root_key_path)
+            _write_log(
+                archive_path,
+                source,
+                addresses,
+                create_link,
+                bytes(server_key),
+                paths.root_key_path,
+                earlier_private_keys,
+            )
             with contextlib.closing(Archive(archive_path)) as archive:
                 public_key, authority_pem = bytes(server_key.public_key), deployment.replica_authority_pem
                 record = ClusterRecord(
@@ -320,7 +330,9 @@ def _ends_with_takeover(archive: Archive) -> bool:
     return isinstance(body, Restore) and body.repository is not None
 
 
-def _create_key_change(archive: Archive, private_key: bytes, root_key_path: Path) -> KeyChange | None:
+def _create_key_change(
+    archive: Archive, private_key: bytes, root_key_path: Path, earlier_private_keys: tuple[bytes, ...]
+) -> KeyChange | None:
     """A test cluster is a fleet of its own, so that no certificate for it can be valid for real devices."""
     keys, body = archive.state.keys, archive.entries.read_entry(archive.head_index).body
     if keys is None or keys.current.digest == hash_server_key(private_key):
@@ -328,7 +340,7 @@ def _create_key_change(archive: Archive, private_key: bytes, root_key_path: Path
     if isinstance(body, Restore) and body.kind is RestoreKind.TEST:
         keys = create_first_keys(private_key, ensure_root_key(root_key_path), keys.max_generation + 1)
         return KeyChange(KeyAction.REPLACEMENT, keys)
-    return create_restored_keys(archive, keys, private_key, time.time())
+    return create_restored_keys(archive, keys, private_key, time.time(), earlier_private_keys)
 
 
 def _write_log(
@@ -338,6 +350,7 @@ def _write_log(
     create_link: Callable[[], RepositoryLink],
     private_key: bytes,
     root_key_path: Path,
+    earlier_private_keys: tuple[bytes, ...],
 ) -> None:
     """`create_link` is called last, so that an invalid `source` leaves no repository behind."""
     if isinstance(source, Path):
@@ -363,7 +376,9 @@ def _write_log(
             records = tuple(map(ReplicaRecord, addresses))
             if (membership := archive.state.membership) and membership.records != records:
                 bodies.append(MembershipChange(Membership(membership.version + 1, records)))
-        if isinstance(source, Path) and (change := _create_key_change(archive, private_key, root_key_path)):
+        if isinstance(source, Path) and (
+            change := _create_key_change(archive, private_key, root_key_path, earlier_private_keys)
+        ):
             bodies.append(change)
         for body in bodies:
             archive.append_entries([create_entry(archive.entries.state, body, time.time())])

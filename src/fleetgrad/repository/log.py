@@ -228,10 +228,12 @@ class Repository:
             yield log_object
             after = log_object
 
-    def read_secrets(self, recovery_key: bytes) -> Secrets:
-        """Return those of the last epoch."""
+    def read_secrets(self, recovery_key: bytes, epoch: int | None = None) -> Secrets:
+        """By default, return those of the last epoch."""
         head = self.read_head()
-        sealed_secrets = self.find_object(epoch=head.epoch, head=head).sealed_secrets
+        sealed_secrets = self.find_object(
+            epoch=head.epoch if epoch is None else epoch, head=head
+        ).sealed_secrets
         return msgspec.msgpack.decode(
             keys.unseal_secret(sealed_secrets, recovery_key, self.url), type=Secrets
         )

@@ -19,6 +19,7 @@ from fleetgrad.repository.stores import open_store
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.changes.repository import create_repository_change
 from fleetgrad.server.repository_setup import describe_deployment
+from fleetgrad.server.server_keys import list_repository_keys
 from fleetgrad.server.tls import load_server_private_key
 from fleetgrad.storage.history_copy import copy_skipped_history
 from fleetgrad.storage.repository_history import attach_history
@@ -42,8 +43,11 @@ class MovingCluster(ArchiveCluster):
         self.config = load_replica_config(ClusterLayout(directory).get_replica_config_path("replica-0"))
         self.private_key = load_server_private_key(self.config)
 
+    def list_keys(self):
+        return list_repository_keys(self.config, self.archive.state)
+
     def open_repository(self, link):
-        return open_linked_repository(open_store(link.url), link, self.private_key)
+        return open_linked_repository(open_store(link.url), link, *self.list_keys())
 
     def get_uploader(self, link, archive=None):
         repository, deployment = self.open_repository(link), describe_deployment(self.config)
@@ -83,7 +87,7 @@ class MovingCluster(ArchiveCluster):
 
     def attach_repository(self, archive):
         repository = self.open_repository(archive.state.repository)
-        attach_history(archive, repository, self.private_key)
+        attach_history(archive, repository, *self.list_keys())
         return repository
 
     def commit_rounds(self, count=30):

@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from fleetgrad.deployment.restore.staging import StagedRestore
 from fleetgrad.errors import InputError, UnconfirmedChangeError
 from fleetgrad.repository.errors import FencedError, RepositoryError
 from fleetgrad.server.admin import api
@@ -177,3 +178,23 @@ def test_every_restore_publishes_its_addresses(cluster, option):
     with hide_directories(*[cluster.repository_url] * (option == "--fork")):
         cluster.restore_backup(backup_directory, option, "--hosts", "127.0.0.2,127.0.0.3,127.0.0.4")
     assert cluster.archive.state.membership.list_addresses() == list(cluster.config.replicas)
+
+
+@pytest.mark.parametrize("is_repeated", [False, True])
+def test_restore_with_a_new_server_key_still_copies_the_pruned_rounds(cluster, monkeypatch, is_repeated):
+    assert cluster.prune_archive()
+    cluster.move_repository("new")
+    arguments = cluster.root / "new", "--take-over", "--replace-server-key"
+    if is_repeated:
+        with monkeypatch.context() as patch, pytest.raises(ZeroDivisionError):
+            patch.setattr(StagedRestore, "write_cluster", lambda *_: 1 / 0)
+            cluster.restore_source(*arguments)
+    cluster.restore_source(*arguments)
+    cluster.copy_history()
+    assert cluster.verify_repository(cluster.root / "new")["has_whole_history"]
+
+
+def test_rehearsal_gets_no_key_of_production(cluster):
+    production_key = cluster.private_key
+    cluster.restore_repository("--allow-running-original", "--replace-server-key")
+    assert production_key not in cluster.list_keys()

@@ -54,7 +54,10 @@ def restore_repository(store: Store, recovery_key: bytes, request: RestoreReques
         return report
     with reserve_archive_path(request.directory) as path, contextlib.closing(Archive(path)) as archive:
         secrets = repository.read_secrets(recovery_key)
-        keys = RestoreKeys([secrets.server_private_key], recovery_key)
+        # An earlier restore may have replaced the key without recording the one before it.
+        epochs = range(repository.read_head().epoch if request.replaces_server_key else 0)
+        all_secrets = secrets, *(repository.read_secrets(recovery_key, epoch) for epoch in epochs)
+        keys = RestoreKeys([item.server_private_key for item in all_secrets], recovery_key)
         source = SourceLog(archive, keys)
         source.download_entries(request, repository)
         if not source.omission and repository.read_secrets(recovery_key) != secrets:

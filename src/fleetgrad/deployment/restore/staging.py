@@ -125,7 +125,7 @@ class StagedRestore:
         self._deployment = Deployment(request.addresses)
         keeps_key = not (request.replaces_server_key or request.kind is RestoreKind.TEST)
         self._derives_server_key = not keeps_key and request.kind is not RestoreKind.TAKEOVER
-        self._keys = keys if keeps_key else None
+        self._keys, self._keeps_key = keys, keeps_key
         public_keys = tuple(
             dict.fromkeys((*public_keys, *map(derive_public_key, keys.list_keys(archive.state))))
         )
@@ -208,7 +208,7 @@ class StagedRestore:
         fence = fence_repository(repository, self._archive, self._secrets, recorded_deployment)
         self._check_environment()
         self._last_state = self._archive.state
-        if self._keys:  # the old cluster may have replaced its key just before the fence
+        if self._keeps_key:  # the old cluster may have replaced its key just before the fence
             self._secrets = replace(
                 self._secrets, server_private_key=self._keys.get_current_key(self._last_state)
             )
@@ -274,6 +274,7 @@ class StagedRestore:
             self._deployment.election_timeout_ms,
             self._secrets.earlier_public_keys,
             extra_files=extra_files,
+            earlier_private_keys=tuple(self._keys.list_keys(self._last_state)),
             repository_url=self._request.new_repository_url,
             replica_settings={
                 "retention_days": self._deployment.retention_days,
