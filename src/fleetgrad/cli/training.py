@@ -154,8 +154,8 @@ def print_coverage(directory: DirectoryOption = DEFAULT_DIRECTORY, as_json: Json
     client = AdminClient(directory)
     task, body = load_job(client.read_job(), client.get_job().spec).task, client.read_version_entry().body
     step = getattr(body, "step", None)
-    calibration = decode_optimizer_state(step.optimizer_state, step.version).calibration if step else b""
-    print_result(create_coverage_report(task, calibration, getattr(body, "diagnostics", {})), as_json)
+    state = decode_optimizer_state(step.optimizer_state if step else b"", step.version if step else 0)
+    print_result(create_coverage_report(task, state), as_json)
 
 
 @application.command("audit")

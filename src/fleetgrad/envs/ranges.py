@@ -14,6 +14,8 @@ attribute `parameter_source`. Indexes that differ by a multiple of 2**32 give fu
 Result = TypeVar("Result")
 
 _DEFAULT_LIMIT_FACTOR = 10
+_UNBOUNDED_MAGNITUDE = 1e30
+"""Besides infinity, this covers the largest float32 and float64."""
 
 
 def get_simulator_ranges(task: object) -> Ranges:
@@ -31,6 +33,18 @@ def get_simulator_limits(task: object) -> Ranges:
         minimum, maximum = getattr(task, "simulator_limits", {}).get(name) or _choose_limits(low, high)
         limits[name] = min(minimum, low), max(maximum, high)
     return limits
+
+
+def compute_probe_limits(task: object) -> Ranges:
+    """Return `get_simulator_limits`, with the default in place of each limit that means "unbounded"."""
+    probe_limits = {}
+    for name, limits in get_simulator_limits(task).items():
+        minimum, maximum = (
+            limit if abs(limit) < _UNBOUNDED_MAGNITUDE else default
+            for limit, default in zip(limits, _choose_limits(*get_simulator_ranges(task)[name]), strict=True)
+        )
+        probe_limits[name] = minimum, maximum
+    return probe_limits
 
 
 def _choose_limits(low: float, high: float) -> tuple[float, float]:

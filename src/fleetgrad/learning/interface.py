@@ -1,7 +1,7 @@
 """The interface between the coordinator and a learning algorithm."""
 
 from collections.abc import Callable, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import NamedTuple, Protocol, runtime_checkable
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
@@ -44,6 +44,18 @@ class GradientBatch:
     """`RowSpace.whiten_rows` of `gradients`, if the caller already has it."""
     adversary_share: float = 1.0
     """The adversaries' mean share of the rows, if they use every slot. `adversary_bound` also limits it."""
+
+    def select_rows(self, is_selected: BoolArray) -> "GradientBatch":
+        """The other rows may be the honest ones, so `adversary_bound` stays."""
+        if is_selected.all():
+            return self
+        return replace(
+            self,
+            gradients=self.gradients[is_selected],
+            base_versions=self.base_versions[is_selected],
+            agent_indexes=self.agent_indexes[is_selected],
+            whitened_rows=None if self.whitened_rows is None else self.whitened_rows[is_selected],
+        )
 
 
 class RowSpace(NamedTuple):

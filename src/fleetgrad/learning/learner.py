@@ -98,16 +98,28 @@ class NaturalGradientLearner:
         result = StepResult(np.ones(len(batch.gradients), bool), np.zeros(batch.gradients.shape[1], np.int32))
         if isinstance(reference, str):
             return replace(result, pause_reason=f"simulator fault: {reference}")
-        rows, member_rows = batch.whitened_rows, reference.simulator_rows
-        if rows is None:
-            rows = reference.metric.whiten_rows(batch.gradients)
-        norms, majority = compute_row_norms(batch.gradients), reference.majority
-        scores, group = norms / np.float32(reference.norm_bound), GroupDissent()
+        if batch.whitened_rows is None:
+            batch = replace(batch, whitened_rows=reference.metric.whiten_rows(batch.gradients))
+        norms = compute_row_norms(batch.gradients)
         if self._is_defended:
             ratios = norms / np.float32(reference.norm_filter.compute_bound(norms))
             result = replace(result, accepted=ratios <= 1, rule=RULE_NAME, scores=ratios)
-            result = replace(result, rows=rows, simulator_rows=member_rows)
-            scales = compute_unit_scales(rows) * (result.accepted & (scores > _MAX_ZERO_SCORE))
+            result = replace(result, rows=batch.whitened_rows, simulator_rows=reference.simulator_rows)
+        if not result.accepted.any():  # the coordinator pauses
+            if _is_rollback_confirmed(reference, reference.majority):
+                return _create_rollback(reference, result)
+            return replace(result, optimizer_state=context.optimizer_state)
+        return self._apply_rows(reference, batch.select_rows(result.accepted), norms[result.accepted], result)
+
+    def _apply_rows(
+        self, reference: Reference, batch: GradientBatch, norms: FloatArray, result: StepResult
+    ) -> StepResult:
+        """Complete `result`. `batch` has only the accepted rows, so a refused one influences nothing."""
+        context, rows, member_rows = reference.context, batch.whitened_rows, reference.simulator_rows
+        assert rows is not None
+        scores, majority, group = norms / np.float32(reference.norm_bound), reference.majority, GroupDissent()
+        if self._is_defended:
+            scales = compute_unit_scales(rows) * (scores > _MAX_ZERO_SCORE)
             correction = 0.0
             if self._simulator.mode.moves_policy and self._config.fleet_weight:
                 group = _update_group_dissent(reference, batch, rows, scales)
@@ -141,7 +153,7 @@ class NaturalGradientLearner:
             "simulator_fall": reference.check.loss_ratio,
             "loss_bound": reference.check.loss_bound,
             "separability": compute_separability(voter_rows, member_rows),
-            "simulator_correction": max(majority.correction, majority.rejection),
+            "simulator_correction": majority.reported_correction,
             "step_size": distance,
             "divergence": divergence,
         }

@@ -1,19 +1,25 @@
 """A fifth of the devices can neither raise nor hide the coverage alert."""
 
 import math
+import sys
 from dataclasses import replace
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from hypothesis import given, settings, strategies
 
+from fleetgrad.cli import training
 from fleetgrad.config.scenario import load_scenario
+from fleetgrad.coordinator import job_inputs
+from fleetgrad.coordinator.entries import Promotion, StablePolicy, Step
 from fleetgrad.learning.calibration.distribution import ParameterSpace
-from fleetgrad.learning.calibration.members import create_calibrated_task
+from fleetgrad.learning.calibration.members import create_calibrated_task, draw_member_indexes, draw_members
 from fleetgrad.learning.calibration.report import create_coverage_report
 from fleetgrad.learning.calibration.state import create_initial_calibration, encode_calibration
-from fleetgrad.learning.optimizer.state import decode_optimizer_state
+from fleetgrad.learning.defence.majority import MajorityState, encode_majority_state
+from fleetgrad.learning.optimizer.state import OptimizerState, decode_optimizer_state, encode_optimizer_state
 from fleetgrad.simulation.runner import simulate_scenario
 from tests.learning.calibration.harness import ParameterTask, calibrate_fleet
 from tests.learning.harness import Fleet, GroupedTask
@@ -86,14 +92,42 @@ def test_changed_ranges_discard_the_calibration():
     space, task = ParameterSpace(ParameterTask()), ParameterTask(mass=(1.0, 3.0))
     calibration = encode_calibration(space, create_initial_calibration(space))
     assert create_calibrated_task(task, calibration) is task
-    assert create_coverage_report(task, calibration, {}).coverage == "unknown"
-    assert create_coverage_report(task, calibration, {"simulator_correction": 1}).coverage == "model_error"
+    state = OptimizerState(1, 0, 0, 0, calibration=calibration)
+    assert create_coverage_report(task, state).coverage == "unknown"
+    state = state._replace(majority=encode_majority_state(MajorityState(correction=1)))
+    assert create_coverage_report(task, state).coverage == "model_error"
+
+
+@pytest.mark.parametrize("majority", [MajorityState(correction=1), MajorityState(rejection=1)])
+def test_coverage_follows_the_committed_state_of_a_version_without_diagnostics(majority, monkeypatch):
+    """learning-4 (0.8.0): only a round has diagnostics, and a promotion copies the optimizer's state."""
+    state = OptimizerState(1, 0, 0, 0, majority=encode_majority_state(majority))
+    step, client, reports = Step(2, b"", b"", encode_optimizer_state(state)), Mock(), []
+    client.read_version_entry().body = Promotion(StablePolicy(2, 0, 0.0, b""), step, "")
+    monkeypatch.setattr(training, "AdminClient", lambda directory: client)
+    monkeypatch.setattr(training, "print_result", lambda report, as_json: reports.append(report))
+    monkeypatch.setattr(job_inputs, "load_job", lambda *_: Mock(task=GroupedTask(gains=(0.5, 0.5))))
+    training.print_coverage()
+    assert [(report.coverage, report.simulator_correction) for report in reports] == [("model_error", 1)]
+
+
+@pytest.mark.parametrize(
+    "limits", [(0, math.inf), (-math.inf, 3), (0.5, math.inf), (-sys.float_info.max, sys.float_info.max)]
+)
+def test_unbounded_limit_gives_finite_members(limits):
+    """learning-3 (0.8.0)."""
+    task = ParameterTask()
+    task.simulator_limits = {"mass": limits}
+    space = ParameterSpace(task)
+    indexes = draw_member_indexes(600, b"calibrated", np.random.default_rng(0))
+    members = draw_members(space, create_initial_calibration(space), indexes)
+    assert np.abs(members.values).max() < 20 and members.values[0, members.is_probe].max() > 2.5
 
 
 def test_a_task_with_too_many_ranges_is_reported_as_not_calibrated():
     task = ParameterTask()
     task.simulator_ranges = {f"mass_{index}": (1, 2) for index in range(49)}
-    assert create_coverage_report(task, b"", {}).coverage == "not_calibrated"
+    assert create_coverage_report(task, OptimizerState(0, 0, 0, 0)).coverage == "not_calibrated"
 
 
 def test_a_log_that_release_0_7_reads_gets_no_calibration():

@@ -9,7 +9,7 @@ from numpy.polynomial.hermite_e import hermevander
 from scipy.special import ndtr
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.envs.ranges import get_simulator_limits, get_simulator_ranges
+from fleetgrad.envs.ranges import compute_probe_limits, get_simulator_limits, get_simulator_ranges
 
 MAX_SCORE = 2.5
 KNOT_SCORES = np.linspace(-MAX_SCORE, MAX_SCORE, 11)
@@ -32,7 +32,10 @@ class ParameterSpace:
         self._is_positive = self.limits[:, 0] > 0
         self._is_log_uniform = np.isin([*self.ranges], [*getattr(task, "log_uniform_names", ())])
         self.declared_deviations = np.diff(self.convert_to_coordinates(self.bounds))[:, 0] / 12**0.5
-        self.limit_widths = np.diff(self.convert_to_coordinates(self.limits))[:, 0]
+        probe_limits = np.array([*compute_probe_limits(task).values()], float).reshape(-1, 2)
+        probe_limits = np.where(np.diff(self.bounds) > 0, probe_limits, self.bounds)
+        self.limit_widths = np.diff(self.convert_to_coordinates(probe_limits))[:, 0]
+        """Finite, also if a limit is not."""
 
     def convert_to_coordinates(self, values: FloatArray) -> FloatArray:
         coordinates = values.astype(float)

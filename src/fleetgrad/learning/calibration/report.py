@@ -1,7 +1,5 @@
 """The result of `fleetgrad training coverage`."""
 
-from collections.abc import Mapping
-
 import msgspec
 import numpy as np
 
@@ -9,7 +7,8 @@ from fleetgrad.envs.ranges import is_fleet_covered
 from fleetgrad.learning.calibration.coverage import MAX_RANGE_ERROR, compute_range_errors
 from fleetgrad.learning.calibration.distribution import MEDIAN_INDEX, ParameterSpace
 from fleetgrad.learning.calibration.state import MAX_PARAMETER_COUNT, decode_calibration, is_calibratable
-from fleetgrad.learning.defence.majority import MAX_QUIET_CORRECTION
+from fleetgrad.learning.defence.majority import MAX_QUIET_CORRECTION, decode_majority_state
+from fleetgrad.learning.optimizer.state import OptimizerState
 
 _MIN_UPDATE_COUNT = 30
 _MARGINS = {
@@ -42,12 +41,11 @@ class CoverageReport(msgspec.Struct):
     ranges: list[RangeCoverage]
 
 
-def create_coverage_report(
-    task: object, calibration: bytes, diagnostics: Mapping[str, float]
-) -> CoverageReport:
-    """`calibration` and `diagnostics` are those of the latest step."""
-    space, correction = ParameterSpace(task), diagnostics.get("simulator_correction")
-    state = decode_calibration(space, calibration)
+def create_coverage_report(task: object, optimizer_state: OptimizerState) -> CoverageReport:
+    """`optimizer_state` is that of the latest version, whichever type of entry created it."""
+    space, majority = ParameterSpace(task), optimizer_state.majority
+    correction = decode_majority_state(majority).reported_correction if majority else None
+    state = decode_calibration(space, optimizer_state.calibration)
     knots = state.knots if state else space.create_prior_knots()
     errors = compute_range_errors(space, knots)
     range_error = float(np.linalg.norm(errors))

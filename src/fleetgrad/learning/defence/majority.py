@@ -49,6 +49,11 @@ class MajorityState(NamedTuple):
     """The decaying sum of the majority's directions, as a step in the coefficients of `block_index`."""
 
     @property
+    def reported_correction(self) -> float:
+        """The diagnostic `simulator_correction`."""
+        return max(self.correction, self.rejection)
+
+    @property
     def confirms_rollback(self) -> bool:
         return self.rollback_support > _MIN_ROLLBACK_SUPPORT and self.correction < _MAX_ROLLBACK_CORRECTION
 
