@@ -2,11 +2,9 @@
 
 from pathlib import Path
 
-import numpy as np
 import pytest
 
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.learning.defence.majority import MAX_QUIET_CORRECTION, update_correction
 from fleetgrad.simulation.runner import simulate_scenario
 
 DIRECTORY = Path(__file__).parents[2] / "scenarios" / "wrong_simulator"
@@ -25,21 +23,6 @@ def test_a_third_of_an_honest_fleet_keeps_the_return_of_a_constant_action():
     assert group.final_return > group.thermostat_return - 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-5: a fifth lowers the median dissent")
-def test_a_fifth_cannot_end_a_correction_that_the_honest_rows_sustain():
-    def run_vote(veto_count):
-        rng, correction = np.random.default_rng(0), 1.0
-        for _ in range(300):
-            projections = rng.normal(0.14, 0.2, (500, 2))  # a dissent of 0.7 standard deviations
-            projections[:veto_count] = -1
-            correction = update_correction(correction, projections, np.zeros(3), np.full(2, 0.2))
-        return correction
-
-    if run_vote(veto_count=0) < 0.9:
-        pytest.fail("the honest rows alone must sustain the correction")
-    assert run_vote(veto_count=100) > MAX_QUIET_CORRECTION
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-6: the learner follows a shared bias")
 def test_bias_of_all_fitted_models_keeps_nine_tenths_of_the_gain():
     overrides = ["seed=8811", "hours=0.5", "policy.hidden_sizes=[64, 64]", "evaluation.episode_count=1000"]
@@ -53,10 +36,3 @@ def test_bias_of_all_fitted_models_keeps_nine_tenths_of_the_gain():
         return report.final_return - report.thermostat_return
 
     assert measure_gain(mass_factor=3) > 0.9 * measure_gain(mass_factor=1)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-7: a fifth starts a correction")
-def test_a_fifth_cannot_overrule_right_ranges():
-    overrides = ["seed=9002", "hours=0.15", "fleet.online_count=250", "fleet.enrolled_count=250"]
-    scenario = load_scenario(DIRECTORY.parent / "inventory.toml", [*overrides, "fleet.attack=exaggeration"])
-    assert simulate_scenario(scenario, 1).report.mean_diagnostics["simulator_correction"] < 0.1

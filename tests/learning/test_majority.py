@@ -7,12 +7,28 @@ import numpy as np
 import pytest
 
 from fleetgrad.learning.defence.concentration import NormFilter
+from fleetgrad.learning.defence.device_history import DeviceHistory
 from fleetgrad.learning.defence.guard import compute_harm_weights
-from fleetgrad.learning.defence.majority import predict_medians, update_correction
+from fleetgrad.learning.defence.majority import (
+    MajorityState,
+    compute_dissents,
+    is_simulator_supported,
+    predict_medians,
+    update_correction,
+    update_rollback_support,
+)
 from fleetgrad.learning.defence.monitor import check_version
 from fleetgrad.learning.optimizer.state import OptimizerState
 from tests.learning.harness import Fleet, GroupedTask, TrackingTask
 from tests.learning.test_trusted_steps import oppose_rare_group
+
+
+def apply_vote(correction, projections, medians, deviations, adversary_share=0.2):
+    """Every device has its first row."""
+    dissents = compute_dissents(correction, projections, medians)
+    devices = DeviceHistory().get_averages(np.arange(len(dissents)))._replace(dissents=dissents)
+    is_supported = is_simulator_supported(projections, np.ones(len(dissents)), medians)
+    return update_correction(correction, dissents, devices, deviations, adversary_share, is_supported)
 
 
 @pytest.mark.slow
@@ -38,7 +54,7 @@ def test_only_a_majority_raises_the_correction(shift, shifted_count, is_overrule
     for _ in range(100):
         projections = rng.normal(0, 0.1, (250, 2))
         projections[:shifted_count] = shift
-        correction = update_correction(correction, projections, np.zeros(3), np.full(2, 0.1))
+        correction = apply_vote(correction, projections, np.zeros(3), np.full(2, 0.1))
     assert correction == pytest.approx(float(is_overruled), abs=0.05)
 
 
@@ -48,7 +64,7 @@ def test_a_fifth_cannot_sustain_a_correction(shift):
     for _ in range(400):
         projections = rng.normal(0, 0.1, (1000, 2))
         projections[:200] = shift
-        correction = update_correction(correction, projections, np.zeros(3), np.full(2, 0.1))
+        correction = apply_vote(correction, projections, np.zeros(3), np.full(2, 0.1))
     assert correction < 0.05
 
 
@@ -62,6 +78,30 @@ def test_fleet_with_less_support_than_the_members_sustains_a_correction_but_star
     assert run_vote(90, fleet_support=0.1, round_count=20, correction=correction) == expected
 
 
+@pytest.mark.parametrize("adversary_share", [0.2, 0.3, 0.37, 0.45])
+@pytest.mark.parametrize("row_count", [40, 1000])
+@pytest.mark.parametrize("shift", [0.1, 0.3, 1])
+def test_no_share_within_the_bound_overrules_a_right_simulator(adversary_share, row_count, shift):
+    """attack-7: in a pilot, in an outage or after a rollback, a fifth has more than a fifth of the rows."""
+    rng, corrections = np.random.default_rng(0), [0.0]
+    for _ in range(300):
+        projections = rng.normal([0.1, -0.01], 0.12, (row_count, 2))  # the fleet is in one season
+        projections[: round(adversary_share * row_count)] = shift
+        deviations = np.full(2, 0.12)
+        corrections.append(apply_vote(corrections[-1], projections, np.zeros(3), deviations, adversary_share))
+    assert max(corrections) < 0.5 and np.mean(corrections) < 0.1
+
+
+@pytest.mark.parametrize("adversary_share", [0.25, 0.37, 0.45])
+def test_no_share_within_the_bound_confirms_a_rollback_of_an_indifferent_fleet(adversary_share):
+    projections = np.resize([-1.0, 1.0], 1000)
+    projections[: round(adversary_share * 1000)] = -1
+    assert not MajorityState(0, update_rollback_support(0, projections, adversary_share)).confirms_rollback
+    assert MajorityState(
+        0, update_rollback_support(0, -np.abs(projections), adversary_share)
+    ).confirms_rollback
+
+
 def run_vote(supporting_count, fleet_support, round_count, correction=0.0):
     rng = np.random.default_rng(0)
     for _ in range(round_count):
@@ -70,7 +110,7 @@ def run_vote(supporting_count, fleet_support, round_count, correction=0.0):
         medians = predict_medians(member_projections, np.zeros(2), own_projection=0.02, signal_ratio=2)
         deviations = member_projections.std(axis=0)
         projections = rng.normal([0, -fleet_support], 0.1, (250, 2))
-        correction = update_correction(correction, projections, medians, deviations)
+        correction = apply_vote(correction, projections, medians, deviations)
     return correction
 
 

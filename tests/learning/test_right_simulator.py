@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.learning.defence.majority import update_correction
+from fleetgrad.learning.defence.majority import compute_dissents, update_correction
 from fleetgrad.simulation.runner import simulate_scenario
 from tests.learning.test_inventory_margin import SCENARIO_DIRECTORY
 
@@ -60,6 +60,9 @@ def test_encoding_noise_sustains_no_correction(monkeypatch):
         return 0.0
 
     monkeypatch.setattr("fleetgrad.learning.learner.update_correction", update_full_correction)
+    monkeypatch.setattr(
+        "fleetgrad.learning.learner.compute_dissents", lambda _, *arguments: compute_dissents(1.0, *arguments)
+    )
     simulate_boats(hours=0.05)
     assert len(corrections) >= 4
     assert max(corrections) < 1
@@ -69,4 +72,11 @@ def test_encoding_noise_sustains_no_correction(monkeypatch):
 def test_a_fifth_cannot_overrule_a_simulator_that_only_lacks_noise():
     overrides = ["hours=0.25", "fleet.attack=veto", "fleet.attack_options.dissent_shift=3"]
     scenario = load_scenario(SCENARIO_DIRECTORY / "wrong_simulator" / "volatile_mixer.toml", overrides)
+    assert simulate_scenario(scenario, 1).report.mean_diagnostics["simulator_correction"] < 0.1
+
+
+@pytest.mark.slow
+def test_a_fifth_cannot_overrule_right_ranges():
+    overrides = ["seed=9002", "hours=0.15", "fleet.online_count=250", "fleet.enrolled_count=250"]
+    scenario = load_scenario(SCENARIO_DIRECTORY / "inventory.toml", [*overrides, "fleet.attack=exaggeration"])
     assert simulate_scenario(scenario, 1).report.mean_diagnostics["simulator_correction"] < 0.1

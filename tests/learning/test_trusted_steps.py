@@ -107,7 +107,9 @@ def test_failover_before_every_trusted_step_changes_no_version():
             fleet.train_policy(1, lag=2, attack=reverse_rare_group, rotation_rounds=6)
     assert restarted.versions == steady.versions
     assert restarted.context.optimizer_state == steady.context.optimizer_state
-    assert len(steady.context.optimizer_state) < 512
+    state = decode_optimizer_state(steady.context.optimizer_state, 10)
+    assert len(encode_optimizer_state(state._replace(device_history=b""))) < 512
+    assert 0 < len(state.device_history) < 6 * 40
 
 
 @pytest.mark.parametrize("task", [None, GroupedTask()])

@@ -45,6 +45,16 @@ class GradientBatch:
     adversary_share: float = 1.0
     """The adversaries' mean share of the rows, if they use every slot. `adversary_bound` also limits it."""
 
+    @property
+    def adversary_vote_share(self) -> float:
+        """The share of the rows that a vote over many rounds treats as arbitrary.
+
+        Adversaries who choose their slots exceed `adversary_share`. The bound then covers them, with an
+        allowance for sampling noise, of which this omits two standard deviations.
+        """
+        row_count, bound = len(self.gradients), self.adversary_bound
+        return float(max(min(self.adversary_share * row_count, bound), bound - 2 * bound**0.5) / row_count)
+
     def select_rows(self, is_selected: BoolArray) -> "GradientBatch":
         """The other rows may be the honest ones, so `adversary_bound` stays."""
         if is_selected.all():

@@ -18,6 +18,7 @@ from fleetgrad.learning.defence.aggregate import (
 )
 from fleetgrad.learning.defence.concentration import RULE_NAME
 from fleetgrad.learning.defence.coverage import compute_separability
+from fleetgrad.learning.defence.device_history import DeviceAverages, encode_device_history
 from fleetgrad.learning.defence.group_dissent import (
     GroupDissent,
     compute_vote_limit,
@@ -29,7 +30,9 @@ from fleetgrad.learning.defence.majority import (
     PROBE_DECAY,
     REJECTION_DECAY,
     MajorityState,
+    compute_dissents,
     encode_majority_state,
+    is_simulator_supported,
     predict_medians,
     update_correction,
     update_rollback_support,
@@ -118,25 +121,13 @@ class NaturalGradientLearner:
         context, rows, member_rows = reference.context, batch.whitened_rows, reference.simulator_rows
         assert rows is not None
         scores, majority, group = norms / np.float32(reference.norm_bound), reference.majority, GroupDissent()
+        has_vote = self._is_defended and self._simulator.mode.moves_policy and self._config.fleet_weight > 0
+        devices = reference.device_history.get_averages(batch.agent_indexes) if has_vote else None
         if self._is_defended:
             scales = compute_unit_scales(rows) * (scores > _MAX_ZERO_SCORE)
-            correction = 0.0
-            if self._simulator.mode.moves_policy and self._config.fleet_weight:
-                group = _update_group_dissent(reference, batch, rows, scales)
-                correction = (
-                    1.0 if group.is_proved else self._update_correction(reference, batch, rows, scales)
-                )
-            majority = majority._replace(
-                correction=correction,
-                rollback_support=_update_rollback_support(reference, rows, scales),
-                rejection=max(
-                    REJECTION_DECAY * majority.rejection,
-                    float(reference.check.requires_rollback(context.parent_version)),
-                ),
+            weighting_basis = reference.create_weighting_basis(batch.adversary_bound)._replace(
+                devices=devices
             )
-            if _is_rollback_confirmed(reference, majority):
-                return _create_rollback(reference, result)
-            weighting_basis = reference.create_weighting_basis(batch.adversary_bound)
         else:  # one scale for all rows, so that their mean is the plain one
             scale = 1 / np.mean(1 / compute_unit_scales(rows))
             scales, weighting_basis = scale * (scores > _MAX_ZERO_SCORE), None
@@ -144,6 +135,21 @@ class NaturalGradientLearner:
         # The draws depend on every row, so adversaries cannot fit their rows to a large round's sample.
         rng = np.random.default_rng([self._seed, zlib.crc32(scores.tobytes())])
         aggregate = aggregate_rows(rows, scales, weighting_basis, rng)
+        if self._is_defended:
+            correction = 0.0
+            if devices is not None:
+                group = _update_group_dissent(reference, batch, rows, scales)
+                correction, devices = self._count_votes(reference, batch, rows, scales, aggregate, devices)
+            majority = majority._replace(
+                correction=1.0 if group.is_proved else correction,
+                rollback_support=_update_rollback_support(reference, batch, rows, scales),
+                rejection=max(
+                    REJECTION_DECAY * majority.rejection,
+                    float(reference.check.requires_rollback(context.parent_version)),
+                ),
+            )
+            if _is_rollback_confirmed(reference, majority):
+                return _create_rollback(reference, result)
         delta, distance, divergence = self._compute_delta(reference, batch, aggregate, majority, rng)
         sample = rng.permutation(np.flatnonzero(aggregate.weights))[:_MAX_VOTER_COUNT]
         voter_rows = rows[sample] * scales[sample, None]
@@ -160,6 +166,9 @@ class NaturalGradientLearner:
         members = self._choose_members(reference, voter_rows, aggregate.weights[sample])
         state = self._advance_state(reference, aggregate, majority, members)
         state = state._replace(group_dissent=encode_group_dissent(group))
+        if devices is not None:
+            history = reference.device_history.add_round(batch.agent_indexes, devices, self._seed)
+            state = state._replace(device_history=encode_device_history(history))
         if members and context.is_state_extensible:
             is_kept = (scores > _MAX_ZERO_SCORE) & (rng.random(len(rows)) < aggregate.tail_weights.supported)
             sample = rng.permutation(np.flatnonzero(is_kept))[:MAX_SAMPLE_COUNT]
@@ -215,18 +224,37 @@ class NaturalGradientLearner:
         lag = reference.context.parent_version - base_version
         return fleet_step_size / (1 + _MIN_CURVATURE * fleet_step_size * lag), step_size
 
-    def _update_correction(
-        self, reference: Reference, batch: GradientBatch, rows: FloatArray, scales: FloatArray
-    ) -> float:
+    def _count_votes(
+        self,
+        reference: Reference,
+        batch: GradientBatch,
+        rows: FloatArray,
+        scales: FloatArray,
+        aggregate: Aggregate,
+        devices: DeviceAverages,
+    ) -> tuple[float, DeviceAverages]:
+        """Return the next correction, and the new averages of the rows' devices."""
         axes = reference.dissent_axes.T
         projections, member_projections = rows @ axes * scales[:, None], reference.encoded_rows @ axes
         lag_offsets = reference.estimate_lag_effect(_find_median_version(batch.base_versions)) @ axes
         medians = predict_medians(
             member_projections, lag_offsets, reference.step_rule.own_projection, self._simulator.signal_ratio
         )
-        return update_correction(
-            reference.majority.correction, projections, medians, member_projections.std(axis=0)
+        dissents = compute_dissents(reference.majority.correction, projections, medians)
+        devices = devices._replace(
+            dissents=devices.add_values(devices.dissents, dissents),
+            loadings=devices.loadings if aggregate.loadings is None else aggregate.loadings,
         )
+        weights = np.ones_like(scales) if aggregate.group_weights is None else aggregate.group_weights
+        correction = update_correction(
+            reference.majority.correction,
+            dissents,
+            devices,
+            member_projections.std(axis=0),
+            batch.adversary_vote_share,
+            is_simulator_supported(projections, weights, medians),
+        )
+        return correction, devices
 
     def _advance_state(
         self, reference: Reference, aggregate: Aggregate, majority: MajorityState, members: tuple[int, ...]
@@ -310,11 +338,14 @@ def _update_group_dissent(
     return state if axis is None else state._replace(axis=reference.metric.unwhiten_step(axis))
 
 
-def _update_rollback_support(reference: Reference, rows: FloatArray, scales: FloatArray) -> float:
+def _update_rollback_support(
+    reference: Reference, batch: GradientBatch, rows: FloatArray, scales: FloatArray
+) -> float:
     if reference.unsafe_displacement is None:
         return 0.0
+    projections = rows @ reference.unsafe_displacement * scales
     return update_rollback_support(
-        reference.majority.rollback_support, rows @ reference.unsafe_displacement * scales
+        reference.majority.rollback_support, projections, batch.adversary_vote_share
     )
 
 

@@ -10,6 +10,7 @@ from fleetgrad.config.learning import LearningConfig
 from fleetgrad.learning.calibration.update import Calibrator
 from fleetgrad.learning.defence.aggregate import WeightingBasis, compute_unit_scales
 from fleetgrad.learning.defence.concentration import NormFilter
+from fleetgrad.learning.defence.device_history import decode_device_history
 from fleetgrad.learning.defence.displacements import compute_displacements, list_anchors
 from fleetgrad.learning.defence.group_dissent import decode_group_dissent
 from fleetgrad.learning.defence.guard import compute_harm_weights, compute_repair_gradient
@@ -87,6 +88,7 @@ class Reference:
         self.displacements = self.metric.whiten_gradients(displacements)
         self.simulator_rows = self._convert_to_rows(gradients)
         self.step_rule = mode.create_step_rule(self.simulator_rows, self.metric)
+        self.device_history = decode_device_history(state.device_history)
         self.majority = decode_majority_state(state.majority)
         self.probe = self._whiten_stored_step(self.majority.block_index, self.majority.probe)
         self.dissent_axes = _stack_unit_rows(self.probe, -self.step_rule.direction)

@@ -193,7 +193,9 @@ _ORACLE_OVERRIDES = {
         ("delayed_valve", "dosing", "heater", "irrigation", "leaking_battery", "reversed_dosing"),
         "environment.options.is_oracle=true",
     ),
-    **dict.fromkeys(("freezer", "reversed_mixer", "volatile_mixer"), "environment.options.is_oracle=true"),
+    **dict.fromkeys(
+        ("freezer", "ice_store", "reversed_mixer", "volatile_mixer"), "environment.options.is_oracle=true"
+    ),
     "charger": "environment.simulator.ranges.departure_hour=[12, 15]",
     "crane": "environment.simulator.ranges.swing=[1, 1]",
 }

@@ -7,7 +7,9 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray, compute_row_norms, process_row_chunks
 from fleetgrad.learning.defence.coalition import find_coalitions, is_group_explained
 from fleetgrad.learning.defence.covariance import Covariance
+from fleetgrad.learning.defence.device_history import DeviceAverages
 from fleetgrad.learning.defence.drift import compute_drift_weights
+from fleetgrad.learning.defence.persistent_groups import compute_group_weights, update_loadings
 from fleetgrad.learning.defence.tails import TailWeights, compute_tail_weights
 
 MAX_SAMPLE_COUNT = 384
@@ -26,6 +28,8 @@ class WeightingBasis(NamedTuple):
     adversary_bound: int = 0
     trusted_rows: FloatArray | None = None
     """The rows of all members of a simulator with ranges. They enable the tail weights."""
+    devices: DeviceAverages | None = None
+    """Those of the rows' devices. With `trusted_rows`, they enable the weights of persistent groups."""
 
 
 class Aggregate(NamedTuple):
@@ -37,9 +41,13 @@ class Aggregate(NamedTuple):
     coalition_fraction: float = 0.0
     """The weight lost by groups that the simulator does not explain, as a fraction of all rows."""
     majority_direction: FloatArray | float = 0.0
-    """Like `direction`, but with only the unopposed tail weights, which a wrong simulator also gives."""
+    """Like `direction`, but only opposed tails and groups lose weight, which needs no right simulator."""
     tail_weights: TailWeights = TailWeights(*np.ones((2, 1), np.float32))
     """`coalition_weights` include the supported ones. The default applies to every row."""
+    loadings: FloatArray | None = None
+    """The successors of `WeightingBasis.devices.loadings`, if this round has computed them."""
+    group_weights: FloatArray | None = None
+    """Those of persistent groups, if this round has computed `loadings`."""
 
     @property
     def weights(self) -> FloatArray:
@@ -102,10 +110,19 @@ def aggregate_rows(
     aggregate = Aggregate(
         mean, covariance.shrink_vector(mean), coalition_weights, drift_weights, coalition_fraction
     )
-    if tail_weights is None:
+    if weighting_basis is None or tail_weights is None:
         return aggregate
-    covariance = unweighted_covariance.apply_weights(tail_weights.unopposed[sample])
-    majority_direction = covariance.shrink_vector(compute_mean(tail_weights.unopposed * np.sign(scales)))
+    weights = tail_weights.unopposed
+    if (devices := weighting_basis.devices) is not None:
+        displacement = weighting_basis.displacements[0]
+        loadings = update_loadings(rows, scales, sample, unweighted_covariance, displacement, devices)
+        group_weights = compute_group_weights(
+            rows, scales, devices._replace(loadings=loadings), weighting_basis.adversary_bound
+        )
+        weights = np.minimum(weights, group_weights)
+        aggregate = aggregate._replace(loadings=loadings, group_weights=group_weights)
+    covariance = unweighted_covariance.apply_weights(weights[sample])
+    majority_direction = covariance.shrink_vector(compute_mean(weights * np.sign(scales)))
     return aggregate._replace(majority_direction=majority_direction, tail_weights=tail_weights)
 
 

@@ -1,7 +1,9 @@
 """Lets a majority of the fleet overrule the simulator.
 
-Invariant: this vote raises the correction only through medians of the round's rows, along axes that were
-fixed before the round. A minority cannot move such a median out of the honest rows' central quantiles.
+Invariant: the correction rises only with a lower bound on the honest devices' median dissent, which holds
+whatever the adversaries' share of the rows is and contains. The axes are fixed before the round. Adversaries
+can lower that bound by about one honest deviation, so it also applies to each device's average over rounds,
+whose deviation shrinks.
 """
 
 import struct
@@ -10,27 +12,25 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.learning.defence.influence import MAX_DIRECTION_NORM
+from fleetgrad.learning.defence.device_history import DeviceAverages
 from fleetgrad.learning.defence.tails import NORMAL_MAD
 
 MAX_QUIET_CORRECTION = 0.5
 """A larger `simulator_correction` alerts. deploy/alerts/rules.yml and the dashboard have the same limit."""
 PROBE_DECAY = 0.7
-_MIN_DISSENT = 0.5
-"""In standard deviations. A quarter of arbitrary rows moves the median of normal rows by 0.43."""
-_NOISE_ALLOWANCE = 0.7
-"""In standard errors of a mean. The correction rises faster than it falls, so noise alone would raise it."""
-_AXIS_INDEXES = [0, 1, 1]
-"""The axis of each kind of dissent, in the order of `predict_medians`."""
-_MIN_ABSOLUTE_DISSENTS = np.array([MAX_DIRECTION_NORM, 0, MAX_DIRECTION_NORM])
-"""A fleet is in one season and in one part of the ranges, so it differs this much from a right simulator."""
-_LIMIT_REDUCTION = 0.6
-"""Of the last absolute limit, at a full correction. A simulator with a small error would otherwise return."""
-_RISE_RATE, _FALL_RATE = 0.2, 0.02
-"""The change of the correction in one step, per standard deviation above or below the limit."""
+_DISSENT_TOLERANCES = np.array([0.15, 0.03])
+"""For the two axes. A fleet is in one season and in one part of the ranges, so it differs from members."""
+_SUPPORT_TOLERANCE = 0.07
+"""Further, for support below the median member's. It ends at a full correction, which would decay."""
+_MIN_SUPPORT_RATIO = 0.2
+"""Noisier rows support a simulator less than its members do. With this much, that starts no correction."""
+_MIN_DEVIATION = 0.1
+_RISE_RATE, _FALL_RATE = 0.6, 0.02
+"""The change of the correction in one step, per standard deviation of the members."""
 _SUPPORT_DECAY = 0.75
 _MIN_ROLLBACK_SUPPORT = 0.65
-"""A quarter of arbitrary rows and half of the others are 0.625."""
+"""A quarter of arbitrary rows and half of the others are 0.625. A larger share lowers the support."""
+_USUAL_ADVERSARY_SHARE = 0.25
 _MAX_ROLLBACK_CORRECTION = 0.25
 REJECTION_DECAY = 0.99
 """A rejected rollback exceeds MAX_QUIET_CORRECTION for 68 versions."""
@@ -98,26 +98,51 @@ def predict_medians(
     return np.asarray(np.maximum(medians, signal_ratio * medians))
 
 
+def compute_dissents(correction: float, projections: FloatArray, predicted_medians: FloatArray) -> FloatArray:
+    """Return how far each unit row exceeds an agreeing fleet on the two axes of `predict_medians`."""
+    probe_median, opposing_median, supporting_median = predicted_medians
+    limits = [probe_median, min(opposing_median, supporting_median + _SUPPORT_TOLERANCE * (1 - correction))]
+    return np.asarray(projections - limits - _DISSENT_TOLERANCES)
+
+
+def is_simulator_supported(
+    projections: FloatArray, weights: FloatArray, predicted_medians: FloatArray
+) -> bool:
+    """Return True if most of the rows' weight has a part of the members' support for the simulator's step."""
+    is_supporting = projections[:, 1] < _MIN_SUPPORT_RATIO * min(predicted_medians[2], 0)
+    return bool(weights @ is_supporting > weights.sum() / 2)
+
+
 def update_correction(
-    correction: float, projections: FloatArray, predicted_medians: FloatArray, member_deviations: FloatArray
+    correction: float,
+    dissents: FloatArray,
+    devices: DeviceAverages,
+    member_deviations: FloatArray,
+    adversary_share: float,
+    is_supported: bool,
 ) -> float:
-    """Return the next correction, a cumulative sum of the largest dissent beyond its limit, within [0, 1].
+    """Return the next correction, a cumulative sum of the honest devices' proved dissent, within [0, 1].
 
-    `projections` has the products of the round's unit rows with the two axes of `predict_medians`.
+    The averages of `devices` include the round's `dissents`. `is_supported` can only prevent a rise.
     """
-    medians = np.median(projections, axis=0)
-    fleet_deviations = np.median(np.abs(projections - medians), axis=0) / NORMAL_MAD
-    deviations = np.maximum(fleet_deviations, member_deviations)[_AXIS_INDEXES] + 1e-9
-    absolute_limits = _MIN_ABSOLUTE_DISSENTS * np.array([1, 1, 1 - _LIMIT_REDUCTION * correction])
-    limits = np.maximum(_MIN_DISSENT * deviations, absolute_limits)
-    excesses = (medians[_AXIS_INDEXES] - predicted_medians - limits) / deviations
-    # Noisy rows support a right simulator less than its members do. So less support alone starts nothing.
-    rise_rates = _RISE_RATE * np.array([1, 1, medians[1] > 0 or correction > MAX_QUIET_CORRECTION])
-    rise = np.max(rise_rates * (excesses - _NOISE_ALLOWANCE / len(projections) ** 0.5).clip(min=0))
-    return float(np.clip(correction + rise + _FALL_RATE * min(excesses.max(), 0), 0, 1))
+    # Whatever `adversary_share` of the values are, the others' median lies between these outer quantiles.
+    level, values = max(1 - adversary_share, 0) / 2, np.array([dissents, devices.dissents])
+    lower_bounds, medians, upper_bounds = np.quantile(values, [level, 0.5, 1 - level], axis=1)
+    lower_bounds[1] = np.minimum(lower_bounds[1], upper_bounds[0])  # a calibration can outdate the averages
+    deviations = np.maximum(member_deviations, _MIN_DEVIATION)
+    # The correction rises faster than it falls, so sampling noise alone would raise it.
+    spreads = np.maximum(
+        np.median(np.abs(values - medians[:, None]), axis=1) / NORMAL_MAD,
+        deviations / np.sqrt([[1], [1 + np.median(devices.row_counts)]]),
+    )
+    errors = spreads / max(2 * level * len(dissents), 1) ** 0.5
+    rises = ((lower_bounds - errors) / deviations).max(axis=0).clip(min=0)
+    rise = rises[0] if is_supported and correction <= MAX_QUIET_CORRECTION else rises.max()
+    fall = min(np.max(lower_bounds[1] / deviations), 0)
+    return float(np.clip(correction + _RISE_RATE * rise + _FALL_RATE * fall, 0, 1))
 
 
-def update_rollback_support(support: float, projections: FloatArray) -> float:
+def update_rollback_support(support: float, projections: FloatArray, adversary_share: float) -> float:
     """Average in one round's `projections` on the change since the trusted version. A zero row agrees."""
-    share = float(np.mean(projections <= 0))
-    return _SUPPORT_DECAY * support + (1 - _SUPPORT_DECAY) * share if support else max(share, 1e-6)
+    share = float(np.mean(projections <= 0)) - max(adversary_share - _USUAL_ADVERSARY_SHARE, 0) / 2
+    return max(_SUPPORT_DECAY * support + (1 - _SUPPORT_DECAY) * share if support else share, 1e-6)

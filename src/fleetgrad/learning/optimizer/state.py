@@ -12,7 +12,7 @@ _RESTORED_PREFIX = struct.Struct("<BQI")
 """It precedes format 5 only after a restore, so that replicas of 0.6.0 can read any other state."""
 _EXTENDED_FORMAT_VERSION = 7
 """A MessagePack pair follows: a state of format 5 or 6, and the nonempty `_EXTENSION_NAMES` by name."""
-_EXTENSION_NAMES = ("calibration", "majority", "group_dissent")
+_EXTENSION_NAMES = ("calibration", "majority", "group_dissent", "device_history")
 MAX_EXTENSION_BYTES = 4096
 _EARLIER_FORMATS = {2: struct.Struct("<BI12x"), 3: struct.Struct("<BI24x"), 4: struct.Struct("<BIQQQ8x")}
 """Each gives the leading fields of `OptimizerState` that still have their meaning."""
@@ -41,6 +41,8 @@ class OptimizerState(NamedTuple):
     """The fleet's evidence against the simulator, as `defence.majority` encodes it."""
     group_dissent: bytes = b""
     """That of a group below a majority, as `defence.group_dissent` encodes it. Empty without such a group."""
+    device_history: bytes = b""
+    """As `defence.device_history` encodes it. A learner of release 0.8.0 drops it, so it starts anew."""
 
     def remove_extensions(self) -> "OptimizerState":
         """Return the part that a replica of release 0.7.0 can read."""
