@@ -133,7 +133,7 @@ def update_correction(
     # The correction rises faster than it falls, so sampling noise alone would raise it.
     spreads = np.maximum(
         np.median(np.abs(values - medians[:, None]), axis=1) / NORMAL_MAD,
-        deviations / np.sqrt([[1], [1 + np.median(devices.row_counts)]]),
+        deviations / np.sqrt(np.array([1, 1 + np.median(devices.row_counts)]))[:, None],
     )
     errors = spreads / max(2 * level * len(dissents), 1) ** 0.5
     rises = ((lower_bounds - errors) / deviations).max(axis=0).clip(min=0)
