@@ -30,7 +30,7 @@ def compute_digest(key):
     return (key[0] << 32 | key[1]).to_bytes(8)
 
 
-def commit_round(coordinator, keys=(), is_paused=False, optimizer_state=b"", forecast=None):
+def commit_round(coordinator, keys=(), is_paused=False, optimizer_state=b"", forecast=None, holds_rows=False):
     """Decide the (agent_index, sequence) `keys`, without a gateway or a learner."""
     state, step = coordinator.state, None
     if not is_paused:
@@ -44,7 +44,20 @@ def commit_round(coordinator, keys=(), is_paused=False, optimizer_state=b"", for
     window_rounds = int(state.round_index == state.window.last_round)
     reason = "paused" if is_paused else ""
     return coordinator.commit(
-        Round(state.round_index, step, manifest, reason, True, 1, 0, 1, window_rounds, 30.0, {}, forecast)
+        Round(
+            state.round_index,
+            step,
+            manifest,
+            reason,
+            not holds_rows,
+            1,
+            0,
+            1,
+            window_rounds,
+            30.0,
+            {},
+            forecast,
+        )
     )
 
 

@@ -171,6 +171,16 @@ def test_each_round_ages_by_its_own_length(log, round_seconds):
     assert 53 <= count_rows(log.archive, "rounds") < 53 + PARTITION_ROUND_COUNT
 
 
+def test_rounds_before_the_open_slots_outlast_a_pause_with_a_rollback(log):
+    """core-2 (0.8.0): the next round searches them for the recently active agents."""
+    log.commit_rounds(40)
+    log.coordinator.commit(create_rollback(log.archive, 3, ""))
+    for _ in range(40):
+        commit_round(log.coordinator, is_paused=True, holds_rows=True)
+    log.prune_archive()
+    assert 0 < log.archive.first_round <= log.archive.state.first_open_round - PARTITION_ROUND_COUNT
+
+
 def test_decisions_that_are_not_stale_outlast_any_pause(log):
     client = log.coordinator.clients[1]
     client.submit(submission := client.create_submission())

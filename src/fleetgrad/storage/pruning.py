@@ -59,7 +59,7 @@ def find_expired_partitions(archive: Archive, retention_days: float) -> range:
     state, snapshot = archive.state, archive.partitions.read_snapshot()
     end_round = min(
         _find_round_before(archive, retention_days * _SECONDS_PER_DAY),
-        state.round_index - decision_store.PARTITION_ROUND_COUNT,
+        state.first_open_round - decision_store.PARTITION_ROUND_COUNT,  # a pause can hold rows for ever
     )
     first_index = snapshot.partition_count if snapshot else 0
     end_index = archive.partitions.find_partition(
