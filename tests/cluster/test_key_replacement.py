@@ -146,7 +146,7 @@ def test_restores_continue_the_newest_key_and_never_a_replaced_one(tmp_path):
         return json.loads((tmp_path / name / "endpoints.json").read_text())
 
     with pytest.raises(InputError, match=r"replaced this server key.*--recovery-key"):
-        restore("refused", tmp_path / "old-backup", "--take-over")
+        restore("refused", tmp_path / "old-backup", "--fork")
     test_cluster = restore("test", url, *recovery_key, "--allow-running-original")
     assert test_cluster["server_public_key"] != public_key
     assert test_cluster["root_public_key"] != identity.root.public_key.hex()
