@@ -1,5 +1,7 @@
 """An enrolment file changes only the labels that it states."""
 
+import json
+
 import pytest
 
 from fleetgrad.coordinator.entries import Device, Enrolment
@@ -68,3 +70,22 @@ def test_text_formula_is_read_as_its_text_unless_it_is_an_enrolled_name(tmp_path
     labels = {name: device.labels for name, device in cluster.read_state()[0].items()}
     assert labels == {"001": {"zip": "0213"}, '="002"': {"zip": "7"}}
     assert cluster.run_command("agents", "revoke", "--file", path)["revoked_count"] == 2
+
+
+@pytest.mark.parametrize("trigger", ["letter_case", "enrolment", "rotation"])
+def test_refused_output_directory_commits_no_device_with_its_own_key(tmp_path, monkeypatch, trigger):
+    cluster = ArchiveCluster(tmp_path, monkeypatch)
+    cluster.run_command("agents", "enrol", cluster.write_devices({"a": "north"}))
+    (directory := tmp_path / "files").mkdir()
+    for name in "ab":
+        document = {"name": name, "server_public_key": "01" * 32, "public_key": "02" * 32}
+        (directory / f"{name}.json").write_text(json.dumps(document))
+    arguments = {
+        "letter_case": ("enrol", cluster.write_devices({"c": "north", "C": "north"})),
+        "enrolment": ("enrol", cluster.write_devices({"b": "north"})),
+        "rotation": ("rotate-key", "a", "--public-key", "ab" * 32),
+    }[trigger]
+    head_index = cluster.archive.head_index
+    with pytest.raises(InputError, match=r"differ only in letter case|is for another device or cluster"):
+        cluster.run_command("agents", *arguments, "--output-directory", directory)
+    assert cluster.archive.head_index == head_index

@@ -266,6 +266,8 @@ def enrol_from_file(
         provisioner = None
         if output_directory and (provisioned_count or own_key_count or output_directory.exists()):
             provisioner = resources.enter_context(open_provisioner(client, output_directory))
+            for own_keys in own_key_file.iterate_segments():
+                provisioner.check_files(own_keys)
             for devices in () if has_new_devices else keyless_file.iterate_segments():
                 provisioner.check_no_key_was_lost([device.name for device in devices])
             for devices in keyless_file.iterate_segments():
@@ -316,6 +318,7 @@ def rotate_device_key(
         provisioner = None
         if output_directory is not None:
             provisioner = stack.enter_context(open_provisioner(client, output_directory))
+            provisioner.check_files([name])
         if (public_key := own_public_key) is None:
             assert provisioner is not None
             if provisioner.read_public_key(name) == bytes.fromhex(device.public_key):

@@ -83,6 +83,11 @@ def _write_document(path: Path, document: Document, old_document: Document | Non
     return True
 
 
+def _check_letter_case(names: Collection[str]) -> None:
+    if len({name.casefold() for name in names}) < len(names):
+        raise InputError("two names differ only in letter case, so their files could replace each other")
+
+
 class Provisioner:
     """Writes `<name>.json` with mode 0600, and never overwrites or deletes a key. See `open_provisioner`."""
 
@@ -144,10 +149,15 @@ class Provisioner:
 
         The file of a device in `own_public_keys` has no private key.
         """
-        if len({name.casefold() for name in names}) < len(names):
-            raise InputError("two names differ only in letter case, so their files could replace each other")
+        _check_letter_case(names)
         with ThreadPoolExecutor(_WRITER_THREAD_COUNT) as executor:
             return list(executor.map(self._provision_device, names, map(own_public_keys.get, names)))
+
+    def check_files(self, names: Collection[str]) -> None:
+        """Raise the errors of `provision_devices` for own keys, whose files are written after the commit."""
+        _check_letter_case(names)
+        for name in names:
+            self._read_file(name)
 
     def check_no_key_was_lost(self, names: list[str]) -> None:
         """Refuse to generate a key for a device that may have one from an enrolment that a restore undid."""
