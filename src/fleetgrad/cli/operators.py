@@ -52,4 +52,5 @@ def revoke_operator(
     """Refuse an operator's certificate from now on, at every replica. Nothing has to restart."""
     with confirm_changes(directory) as client:
         client.revoke_operator(name, reason)
-        print_result(next(record for record in client.list_operators() if record.name == name), as_json)
+        records = [record for record in client.list_operators() if record.name.casefold() == name.casefold()]
+        print_result(records[-1], as_json)

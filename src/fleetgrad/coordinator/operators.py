@@ -85,9 +85,11 @@ def add_operator(operators: Sequence[Operator], operator: Operator, unix_time: f
 def revoke_operator(
     operators: Sequence[Operator], name: str, authority_digest: bytes, reason: str
 ) -> OperatorChange | None:
-    """Return None if `name` is already revoked."""
-    if (operator := index_operators(operators, authority_digest).get(name)) is None:
+    """Return None if `name` is already revoked. Of several spellings, only the last added can be active."""
+    records = index_operators(operators, authority_digest).values()
+    if not (matches := [other for other in records if other.name.casefold() == name.casefold()]):
         raise InputError(f"name={name!r} is not an operator; see `fleetgrad operators list`")
-    others = [other for other in operators if other.name != name]
-    change = OperatorChange(name, (*others, replace(operator, is_revoked=True)), reason)
-    return None if operator.is_revoked else change
+    if not (operator := next((other for other in reversed(matches) if not other.is_revoked), None)):
+        return None
+    others = [other for other in operators if other.name != operator.name]
+    return OperatorChange(operator.name, (*others, replace(operator, is_revoked=True)), reason)

@@ -228,7 +228,7 @@ def _create_operator_change(
         expiry_time = now + request.valid_days * 86_400
         operator = Operator(request.name, request.role, request.certificate, digest, expiry_time)
         return add_operator(operators, operator, now)
-    if request.name == caller.name:
+    if request.name.casefold() == caller.name.casefold():
         raise InputError(f"name={request.name!r} is your own; another administrator must revoke it")
     return revoke_operator(operators, request.name, digest, request.reason)
 
