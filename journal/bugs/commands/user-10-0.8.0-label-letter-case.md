@@ -1,0 +1,11 @@
+# user-10 (0.8.0): Excluding `hospital` left `Hospital` acting
+
+Found by a model tester. A spreadsheet had both spellings, and `rollout set 0 --label type=hospital` stopped half of the hospitals.
+
+**Cause.** Labels were compared exactly.
+
+**Fix.** Every `--label` selects all spellings. `rollout set` commits one share for each, and an enrolment is refused if a new spelling would escape a lower share. See [the decision](../../decisions/stop-isolation.md#letter-case).
+
+**Cost.** Values that differ only in letter case can no longer be selected apart. A share of 0.8.0 covers other spellings only once its command is repeated. `AdminClient.set_rollout` stays exact.
+
+**Test.** `test_share_of_a_label_applies_to_each_spelling_and_no_new_spelling_escapes` in tests/server/test_selections.py, and tests/storage/test_label_search.py.
