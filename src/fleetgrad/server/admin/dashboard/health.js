@@ -130,7 +130,8 @@ export function listProblems(dashboard, suspects) {
   const rollback = dashboard.events.find((event) => event.is_automatic && dashboard.unix_time - event.unix_time < ROLLBACK_NOTICE_SECONDS);
   const evaluation = findCurrentGain(dashboard);
   const unstoppedCount = rollout?.unstopped_count ?? 0;
-  const isUndeployed = rollout?.device_count > 0 && rollout.shares.every((share) => !share.fraction || !share.acting_count);
+  // A share's fraction is its ramp's target, so only the count shows who is in the rollout now.
+  const isUndeployed = rollout?.device_count > 0 && rollout.acting_count === 0;
   return [
     ["No quorum", "red", !status.has_quorum && `Agents are refused, and this page shows the last state of one replica. ${failureText}`],
     ["No repository", "red", status.repository?.detail && `No change can be confirmed: ${status.repository.detail}.`],
