@@ -160,6 +160,13 @@ class AdminClient:
         known_replicas = {replica.name: replica for replica in self.replicas}
         return [known_replicas.get(address.name, address) for address in membership.list_addresses()]
 
+    def follow_membership(self) -> None:
+        """Send all later requests to the current members."""
+        if (replicas := self.fetch_replicas()) != self.replicas:
+            config = AdministratorConfig(tuple(replicas), str(self.credentials_path))
+            transport = AdminTransport(config, replicas, self._timeout_seconds)
+            self.replicas, self.send_request = replicas, transport.send_request
+
     def list_agent_addresses(self, replicas: Iterable[ReplicaEndpoints] = ()) -> tuple[ReplicaAddress, ...]:
         """Return the addresses of `replicas`, by default this client's, as an `Identity` holds them."""
         return tuple(
