@@ -11,12 +11,14 @@ from fleetgrad.coordinator.entries import (
     ChainError,
     Device,
     Enrolment,
+    FormatUpgrade,
     OperatorPause,
     Quarantine,
     Revocation,
     decode_entry,
     encode_entry,
 )
+from fleetgrad.coordinator.promotion import create_promotion
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.deployment.verification import verify_log
@@ -200,6 +202,16 @@ def test_return_samples_hold_the_current_version_across_pauses_and_a_restore(coo
     samples = sample_versions(coordinator.archive)
     assert len(samples) <= MAX_POINT_COUNT + 1
     assert (samples[0][1], samples[-1][1]) == (0, 5200)
+
+
+def test_return_samples_hold_the_promoted_version(coordinator):
+    coordinator.commit(FormatUpgrade(2))
+    coordinator.commit_versions(70)
+    for _ in range(2):  # one of two consecutive entries is between two samples
+        coordinator.commit(promotion := create_promotion(coordinator.archive, 1, None, ""))
+        coordinator.commit_versions(4)
+        versions = [version for _, version in sample_versions(coordinator.archive)]
+        assert promotion.policy.version in versions and versions == sorted(versions)
 
 
 def test_revocation_in_a_log_from_before_release_0_5_includes_the_devices_with_the_same_key(coordinator):

@@ -9,9 +9,8 @@ import typer
 from fleetgrad.cli.admin_options import DEFAULT_DIRECTORY, DirectoryOption
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.server.admin.dashboard.proxy import DashboardProxy
+from fleetgrad.server.admin.dashboard.source import DashboardSource
 from fleetgrad.server.admin_client import AdminClient
-
-_MAX_SUSPECT_COUNT = 20
 
 application = create_application()
 
@@ -23,9 +22,9 @@ def serve_dashboard(
     as_json: JsonOption = False,
 ) -> None:
     """Print a private URL, and serve the dashboard there until interrupted."""
-    client = AdminClient(directory, timeout_seconds=0)  # The page repeats its requests.
-    queries = {"data": client.get_dashboard, "suspects": lambda: client.list_suspects(_MAX_SUSPECT_COUNT)}
-    with DashboardProxy(queries, port) as proxy:
+    source = DashboardSource(AdminClient(directory, timeout_seconds=0))  # The page repeats its requests.
+    queries = {"data": source.get_dashboard, "suspects": source.list_suspects}
+    with DashboardProxy(queries, port) as proxy, source.follow_membership():
         print_result({"url": proxy.url}, as_json)
         sys.stdout.flush()
         with contextlib.suppress(KeyboardInterrupt):

@@ -37,7 +37,7 @@ ROOT = Path(__file__).parents[3]
 
 def test_page_shows_every_problem_and_keeps_markup_as_text(viewer, page):
     viewer.show_dashboard(replace(DASHBOARD, events=[replace(ROLLBACK, version=1200)]))
-    viewer.expect_states("Attack or fault", "Paused", "Degraded")
+    viewer.expect_states("Attack or fault", "Paused", "Degraded", "Devices unknown")
     for expected_text in ("1,234", "+0.75", "75.0%", "10.0%", "refused: no quorum", "limit 60"):
         assert f">{expected_text}<" in page.content()
     for selector in ("#notice", "#replicas", "#outcome-chart", "#labels", "#events", "#return-chart .marker"):
@@ -55,9 +55,8 @@ def test_page_names_the_ranges_that_are_off_and_the_margin(viewer, page):
 
 def test_page_of_a_new_cluster_without_a_quorum_has_placeholders_and_nothing_green(viewer, page):
     status = replace(HEALTHY.status, has_quorum=False, active_count=0)
-    viewer.show_dashboard(
-        replace(HEALTHY, status=status, thermostat_return=None, returns=[], rounds=[], labels=[], traffic=[])
-    )
+    dashboard = replace(HEALTHY, status=status, thermostat_return=None, rollout=None)
+    viewer.show_dashboard(replace(dashboard, returns=[], rounds=[], labels=[], traffic=[]))
     viewer.expect_states("No quorum")
     assert (page.locator(".empty").count(), page.locator(".badge.green").count()) == (10, 0)
 
@@ -372,10 +371,11 @@ def test_page_shows_the_progress_of_a_stop_until_it_is_complete(viewer, page):
         "Offline devices that may still act: 40.",
         f"The ramp of site={MARKUP} to 0.0% over 10 min is at 75.0%.",
     ]
-    assert page.get_attribute("#stop progress", "value") == "0.6"
+    assert float(page.get_attribute("#stop progress", "value")) == 1200 / 2040
     rollout = replace(create_rollout(0.0), stop=documents.StopProgress(1311, 0.0, 2040))
     viewer.show_dashboard(replace(HEALTHY, rollout=rollout))
-    assert page.locator("#stop-card").is_hidden()
+    assert page.inner_text("#stop-title") == "Stop complete"
+    assert page.locator("#stop progress").count() == 0
 
 
 def test_page_shows_which_policy_the_devices_run(viewer, page):

@@ -10,8 +10,11 @@ const SUSPECTS_POLL_MILLISECONDS = 15_000;
 const REQUEST_TIMEOUT_MILLISECONDS = 20_000;
 const MAX_AGE_MILLISECONDS = 8000;
 const AGE_CHECK_MILLISECONDS = 500;
+/** A failure without a notice shows the text of the proxy's response. */
 const FAILURES = {
+  401: { label: "Access denied" },
   403: { label: "Expired link", notice: "“fleetgrad dashboard” was restarted with a new token. Open the URL that it printed." },
+  502: { label: "Refused" },
   503: { label: "Unreachable", notice: "No replica answers. Run “fleetgrad cluster status” for the causes." },
   TimeoutError: { label: "Unreachable", notice: "The request timed out. Either the replicas or “fleetgrad dashboard” hang. Run “fleetgrad cluster status”." },
   other: { label: "Unreachable", notice: "“fleetgrad dashboard” does not answer. Check that it is running." },
@@ -47,7 +50,7 @@ function drawStates() {
 
 async function fetchDocument(path) {
   const response = await fetch(path, { signal: AbortSignal.timeout(REQUEST_TIMEOUT_MILLISECONDS) });
-  if (!response.ok) throw new Error(`path=${path} has status=${response.status}`, { cause: response.status });
+  if (!response.ok) throw new Error(await response.text(), { cause: response.status });
   return response.json();
 }
 
@@ -61,7 +64,7 @@ async function pollDashboard() {
     getElement("updated").textContent = `Updated ${formatTime(requestTime / 1000)}`;
   } catch (error) {
     console.warn(error);
-    failure = FAILURES[error.cause] ?? FAILURES[error.name] ?? FAILURES.other;
+    failure = { notice: `The request was refused: ${error.message}.`, ...(FAILURES[error.cause] ?? FAILURES[error.name] ?? FAILURES.other) };
   }
   setTimeout(pollDashboard, Math.min(startTime - Date.now(), 0) + POLL_MILLISECONDS);
   drawStates();

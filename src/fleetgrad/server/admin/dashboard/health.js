@@ -16,6 +16,7 @@ const MIN_STEP_COUNT = 10;
 const ROLLBACK_NOTICE_SECONDS = 3600;
 const STANDARD_ERROR_COUNT = 3;
 const LASTING_PAUSE = /^(operator|automatic_rollback):/;
+const FENCE_PAUSE = /^fenced: (.*)/s;
 
 export const sumValues = (values) => values.reduce((total, value) => total + value, 0);
 export const countOutcome = (summaries, name) => sumValues(summaries.map((summary) => summary.outcome_counts[name] ?? 0));
@@ -37,6 +38,19 @@ export function findCurrentGain({ status, returns, events, ...dashboard }) {
   const isRecent = dashboard.unix_time - point.unix_time < 2 * dashboard.round_wall_seconds + 15;
   const isCurrent = point.version >= status.version || (isRecent && !events.some(({ version }) => version > point.version));
   return isCurrent ? { version: point.version, gain: point.evaluated_return - dashboard.thermostat_return } : null;
+}
+
+/** Return {version, gain} of the promoted version, or null if no device is meant to act on one. `gain` is null until it is evaluated. */
+export function findStableGain({ rollout, returns, thermostat_return: thermostatReturn }) {
+  const policy = rollout?.stable_policy;
+  if (!policy || (policy.canary_fraction === 1 && rollout.stable_count === 0)) return null;
+  const point = returns.find(({ version }) => version === policy.version || version === policy.source_version);
+  return { version: policy.source_version, gain: point && thermostatReturn !== null ? point.evaluated_return - thermostatReturn : null };
+}
+
+/** Return why another cluster has replaced this one, or "". */
+export function getFenceReason({ repository, pause_reason: pauseReason }) {
+  return repository?.state === "fenced" ? repository.detail : (FENCE_PAUSE.exec(pauseReason)?.[1] ?? "");
 }
 
 /** Return the suspects that no operator has quarantined. */
@@ -118,6 +132,21 @@ function describeAttack(status, rounds, suspects) {
   return sentences.join(" ");
 }
 
+function describeNegativeGains(dashboard) {
+  const [newest, stable] = [findCurrentGain(dashboard), findStableGain(dashboard)];
+  return [
+    stable?.gain < 0 && `The stable policy, version ${formatCount(stable.version)}, is worse than the thermostat.`,
+    newest?.gain < 0 && `Version ${formatCount(newest.version)} is worse than the thermostat.`,
+  ]
+    .filter(Boolean)
+    .join(" ");
+}
+
+function describeFence(reason) {
+  const consequence = "This is permanent: this cluster grants no lease and accepts no change, and its counts of devices are obsolete.";
+  return `Another cluster has taken over: ${reason}. ${consequence} Stop it, and open the dashboard of the other cluster.`;
+}
+
 /** Return every problem as {label, color, notice}, the most severe first. `suspects` may be null. */
 export function listProblems(dashboard, suspects) {
   const { status, rollout, round_overdue_seconds: overdueSeconds } = dashboard;
@@ -128,26 +157,28 @@ export function listProblems(dashboard, suspects) {
     .map(({ name, state }) => `${name} (${formatName(state)})`);
   const failureText = failedNames.length > 0 ? `Not fully serving: ${failedNames.join(", ")}.` : "";
   const rollback = dashboard.events.find((event) => event.is_automatic && dashboard.unix_time - event.unix_time < ROLLBACK_NOTICE_SECONDS);
-  const evaluation = findCurrentGain(dashboard);
+  const fenceReason = getFenceReason(status);
   const unstoppedCount = rollout?.unstopped_count ?? 0;
   // A share's fraction is its ramp's target, so only the count shows who is in the rollout now.
   const isUndeployed = rollout?.device_count > 0 && rollout.acting_count === 0;
   return [
+    ["Fenced", "red", fenceReason && describeFence(fenceReason)],
     ["No quorum", "red", !status.has_quorum && `Agents are refused, and this page shows the last state of one replica. ${failureText}`],
-    ["No repository", "red", status.repository?.detail && `No change can be confirmed: ${status.repository.detail}.`],
+    ["No repository", "red", !fenceReason && status.repository?.detail && `No change can be confirmed: ${status.repository.detail}.`],
     ["Stalled", "red", isStalled && `The open round was due ${formatDuration(overdueSeconds)} ago.`],
     ["Automatic rollback", "red", rollback && `At ${formatTime(rollback.unix_time)} the learner restored ${rollback.details}`],
     ["Attack or fault", "red", describeAttack(status, rounds, suspects)],
     ["Policy refused", "red", rollout && describeRefusals(rollout)],
-    ["Paused", "amber", status.pause_reason && `No version is being committed. ${status.pause_reason}`],
+    ["Paused", "amber", !fenceReason && status.pause_reason && `No version is being committed. ${status.pause_reason}`],
     ["Degraded", "amber", status.has_quorum && failureText],
-    ["Below thermostat", "amber", evaluation?.gain < 0 && `Version ${formatCount(evaluation.version)} is worse than the thermostat.`],
+    ["Below thermostat", "amber", describeNegativeGains(dashboard)],
     ["Not covered", "amber", describeCoverage(dashboard)],
     ["Late gradients", "amber", describeStaleness(dashboard, rounds)],
     ["No devices", "amber", describeAbsence(status)],
+    ["Devices unknown", "amber", status.has_quorum && !rollout && "The devices have not been counted since the last change, so any of them may act."],
     ["Not stopped", "amber", unstoppedCount > 0 && `Devices that may still act outside the rollout: ${describeDeviceCount(unstoppedCount, rollout.presumed_unstopped_count, rollout)} “fleetgrad rollout devices --unstopped” lists them.`],
     ["Rollback pending", "amber", rollout?.rolled_back_count > 0 && `Devices that lack the last rollback, and may still act on a rolled-back version: ${describeDeviceCount(rollout.rolled_back_count, rollout.presumed_rolled_back_count, rollout)}`],
-    ["Not deployed", "amber", isUndeployed && "No device is in the rollout. The gain below is only simulated."],
+    ["Not deployed", "amber", !fenceReason && isUndeployed && "No device is in the rollout. The gain below is only simulated."],
   ]
     .filter(([, , notice]) => notice)
     .map(([label, color, notice]) => ({ label, color, notice }));

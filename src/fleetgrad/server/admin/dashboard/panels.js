@@ -11,7 +11,9 @@ import {
   countOutcome,
   describeLabelRefusals,
   findCurrentGain,
+  findStableGain,
   getCoverage,
+  getFenceReason,
   listOpenSuspects,
   sumValues,
 } from "./health.js";
@@ -28,6 +30,7 @@ const OUTCOMES = [
   { name: "malformed", color: "pink" },
 ];
 const ACTIVITY_HEADINGS = {
+  stable: "Stable policy",
   latest_version: "Latest version",
   older_version: "Older version",
   starting: "Starting",
@@ -65,29 +68,38 @@ function formatAgentTraffic(timeScale) {
   return agentHours > 0 && trafficSamples.at(-1).activeCount > 0 ? `${(byteCount / 1000 / agentHours).toFixed(0)} KB` : "–";
 }
 
-/** A device that got its lease after it reported "off" acts before it reports again. */
-const getCurrentActivities = ({ activity_counts: counts, starting_count: starting }) => ({ ...counts, starting, off: (counts.off ?? 0) - starting });
+/** A device that got its lease after it reported "off" acts before it reports again. One on a promoted version reports "latest_version". */
+function getCurrentActivities({ activity_counts: counts, starting_count: starting, stable_count: stable }) {
+  return { ...counts, starting, stable, off: (counts.off ?? 0) - starting, latest_version: (counts.latest_version ?? 0) - stable };
+}
+
 /** A replica of release 0.7.0 leaves `permitted_count` at 0. */
 const countPermitted = (counts) => Math.max(counts.permitted_count, counts.acting_count, counts.unstopped_count ?? 0);
 
 function describeActingDevices(rollout) {
   const counts = getCurrentActivities(rollout);
   const suffix = counts.unknown ? `, ${formatCount(counts.unknown)} unknown` : "";
-  return [formatCount(countActivities(counts, "latest_version", "older_version", "starting")), `${formatCount(countPermitted(rollout))} may act${suffix}`];
+  return [formatCount(countActivities(counts, "stable", "latest_version", "older_version", "starting")), `${formatCount(countPermitted(rollout))} may act${suffix}`];
+}
+
+const formatGain = (gain) => (gain === null ? "–" : `${gain < 0 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`);
+
+/** Return [value, caption]. With a promoted version the value is its gain, because only the canary follows the newest. */
+function describeGain(dashboard) {
+  const newest = findCurrentGain(dashboard) ?? { version: dashboard.status.version, gain: null };
+  const stable = findStableGain(dashboard);
+  const { version, gain } = stable ?? newest;
+  const caption = `version ${formatCount(version)}${gain === null ? " is not evaluated yet" : ""}`;
+  return [formatGain(gain), stable ? `stable ${caption}; newest ${formatGain(newest.gain)}` : caption];
 }
 
 function drawFigures(dashboard) {
   const { status, rounds, rollout } = dashboard;
-  const { version, gain } = findCurrentGain(dashboard) ?? { version: status.version, gain: null };
   const checkedStep = rounds.findLast((round) => round.version && Number.isFinite(round.loss_bound));
   const figures = [
     ["Version", formatCount(status.version), `round ${formatCount(status.round_index)} is open`],
     ["Commit age", formatDuration(status.commit_age_seconds), `rounds of ${formatDuration(dashboard.round_wall_seconds)}`],
-    [
-      "Simulated gain",
-      gain === null ? "–" : `${gain < 0 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`,
-      `version ${formatCount(version)}${gain === null ? " is not evaluated yet" : ""}`,
-    ],
+    ["Simulated gain", ...describeGain(dashboard)],
     ["Loss bound", checkedStep ? formatPercent(Math.max(checkedStep.loss_bound, 0)) : "–", checkedStep ? `version ${formatCount(checkedStep.version - 1)}` : "no recent check"],
     ["Acting devices", ...(rollout ? describeActingDevices(rollout) : ["–", "not reported"])],
     ["Active agents", formatCount(status.active_count), `of ${formatCount(status.enrolled_count - status.revoked_count)} enrolled`],
@@ -101,7 +113,7 @@ function drawFigures(dashboard) {
         "div",
         "card",
         createElement("span", "muted", title),
-        createElement("strong", value.length > 10 ? "long" : "", value),
+        createElement("strong", value.length > 11 ? "longest" : value.length > 7 ? "long" : "", value),
         createElement("span", "muted", caption),
       ),
     ),
@@ -127,23 +139,24 @@ function drawReturns({ returns, events, thermostat_return: thermostatReturn }) {
   });
 }
 
-function getReplicaColor({ state, detail }, hasQuorum) {
-  if (state === "unreachable" || state === "no_quorum") return "red";
-  return ["serving", "storage_only"].includes(state) && !detail && hasQuorum ? "green" : "amber";
+function getReplicaColor({ state, detail }, status) {
+  if (state === "unreachable" || state === "no_quorum" || getFenceReason(status)) return "red";
+  return ["serving", "storage_only"].includes(state) && !detail && status.has_quorum ? "green" : "amber";
 }
 
-function describeRole({ name, state }, leader) {
+function describeRole({ name, state }, status) {
   if (state === "unreachable") return "does not answer";
+  if (getFenceReason(status)) return "fenced";
   if (state === "storage_only") return "storage only";
   if (state !== "serving") return "not fully serving";
-  return name === leader ? "active learner" : "standby";
+  return name === status.leader ? "active learner" : "standby";
 }
 
 function drawReplicas({ status }) {
   const rows = status.replicas.map((replica) => [
     replica.name,
-    createCaptioned(replica.name, replica.detail || describeRole(replica, status.leader)),
-    createElement("span", `badge ${getReplicaColor(replica, status.has_quorum)}`, formatName(replica.state)),
+    createCaptioned(replica.name, replica.detail || describeRole(replica, status)),
+    createElement("span", `badge ${getReplicaColor(replica, status)}`, formatName(replica.state)),
     replica.lag_entries === null ? "–" : formatCount(replica.lag_entries),
     formatCount(replica.pending_agent_count),
   ]);
@@ -203,28 +216,51 @@ function drawEvents({ events }) {
   drawTable(getElement("events"), ["Change", "Committed"], rows, "No change is reported");
 }
 
-/** The card is hidden unless a device has yet to stop, or a ramp runs. */
+const countStopped = (stop) => stop.stopped_count + stop.offline_stopped_count;
+const countPending = (stop) => stop.online_unstopped_count + stop.offline_unstopped_count + stop.scheduled_count;
+
+/** The bar also counts the offline devices, so it is full only when none may act. */
+function createStopProgress(stop, unixTime) {
+  const onlineCount = stop.stopped_count + stop.online_unstopped_count + stop.scheduled_count;
+  const bar = createElement("progress", "");
+  bar.setAttribute("value", countStopped(stop) / (countStopped(stop) + countPending(stop) + stop.resumed_count));
+  const progress = onlineCount ? `${formatCount(stop.stopped_count)} of ${formatCount(onlineCount)} online devices have stopped` : "None of its devices is online";
+  const texts = [
+    `${progress}, ${formatDuration(Math.max(unixTime - stop.unix_time, 0))} after the command.`,
+    stop.scheduled_count && `The ramp has yet to reach ${formatCount(stop.scheduled_count)}.`,
+    stop.offline_unstopped_count && `Offline devices that may still act: ${formatCount(stop.offline_unstopped_count)}.`,
+    stop.resumed_count && `A later command lets ${formatCount(stop.resumed_count)} act.`,
+  ];
+  return [bar, createElement("p", "", texts.filter(Boolean).join(" "))];
+}
+
+/** A rollback, a revocation or a lower share leaves devices that act, so only a fleet without any has stopped. */
+function describeCompleteStop(rollout) {
+  const { stop } = rollout;
+  const command = `the command of ${formatDate(stop.unix_time)}, ${formatTime(stop.unix_time)}`;
+  const acknowledgements = `Devices that have acknowledged ${command}: ${formatCount(countStopped(stop))}.`;
+  const permittedCount = countPermitted(rollout);
+  if (permittedCount === 0) return `All devices have stopped. ${acknowledgements}`;
+  return `${acknowledgements} None is outstanding. Devices that may act now: ${formatCount(permittedCount)}.`;
+}
+
+/** The card shows the running ramps, and the last stop until a later command undoes it or its leases expire. */
 function drawStop({ rollout, unix_time: unixTime }) {
   const stop = rollout?.stop;
-  const pendingCount = stop ? stop.online_unstopped_count + stop.scheduled_count : 0;
-  const isPending = pendingCount > 0 || stop?.offline_unstopped_count > 0;
   const lines = (rollout?.ramps ?? []).map(({ labels, fraction, progress, ramp_seconds: seconds }) => {
     const scope = Object.entries(labels).map((label) => label.join("=")).join(", ") || "the fleet";
     return createElement("p", "", `The ramp of ${scope} to ${formatPercent(fraction)} over ${formatDuration(seconds)} is at ${formatPercent(progress)}.`);
   });
-  if (isPending) {
-    const expectedCount = stop.stopped_count + pendingCount;
-    const bar = createElement("progress", "");
-    bar.setAttribute("value", expectedCount ? stop.stopped_count / expectedCount : 1);
-    const texts = [
-      `${formatCount(stop.stopped_count)} of ${formatCount(expectedCount)} online devices have stopped, ${formatDuration(Math.max(unixTime - stop.unix_time, 0))} after the command.`,
-      stop.scheduled_count && `The ramp has yet to reach ${formatCount(stop.scheduled_count)}.`,
-      stop.offline_unstopped_count && `Offline devices that may still act: ${formatCount(stop.offline_unstopped_count)}.`,
-    ];
-    lines.unshift(bar, createElement("p", "", texts.filter(Boolean).join(" ")));
+  let title = "Ramp in progress";
+  if (stop && countPending(stop) > 0) {
+    title = "Stop in progress";
+    lines.unshift(...createStopProgress(stop, unixTime));
+  } else if (stop && lines.length === 0 && countStopped(stop) > 0 && stop.resumed_count === 0) {
+    title = countPermitted(rollout) === 0 ? "Stop complete" : "Last stop or rollback";
+    lines.push(createElement("p", "", describeCompleteStop(rollout)));
   }
   getElement("stop-card").hidden = lines.length === 0;
-  updateChildren(getElement("stop-title"), new Text(isPending ? "Stop in progress" : "Ramp in progress"));
+  updateChildren(getElement("stop-title"), new Text(title));
   updateChildren(getElement("stop"), ...lines);
 }
 
@@ -243,17 +279,18 @@ function describeStablePolicy(policy) {
 
 function drawActivities({ rollout }) {
   updateChildren(getElement("stable-policy"), new Text(rollout ? describeStablePolicy(rollout.stable_policy) : ""));
+  const names = Object.keys(ACTIVITY_HEADINGS).filter((name) => name !== "stable" || rollout?.stable_policy || rollout?.stable_count);
   const createRow = (key, title, counts) => [
     key,
     title,
-    ...[countPermitted(counts), ...Object.keys(ACTIVITY_HEADINGS).map((name) => countActivities(getCurrentActivities(counts), name))].map(formatCount),
+    ...[countPermitted(counts), ...names.map((name) => countActivities(getCurrentActivities(counts), name))].map(formatCount),
   ];
   const labelRows = (rollout?.labels ?? [])
     .map((label) => [label, Boolean(describeLabelRefusals(label))])
     .sort(([, first], [, second]) => second - first)
     .map(([label, isRefusing]) => createRow(`${label.key}=${label.value}`, createLabel(label, isRefusing ? "red" : ""), label));
   const rows = rollout?.device_count || rollout?.unstopped_count ? [createRow("", "All devices", rollout), ...labelRows] : [];
-  drawTable(getElement("activities"), ["Group", "May act", ...Object.values(ACTIVITY_HEADINGS)], rows, "No device is reported");
+  drawTable(getElement("activities"), ["Group", "May act", ...names.map((name) => ACTIVITY_HEADINGS[name])], rows, "No device is reported");
   const releaseRows = Object.entries(rollout?.release_counts ?? {}).map(([release, count]) => [release, release, formatCount(count)]);
   drawTable(getElement("releases"), ["Release", "Devices"], releaseRows, "No device is reported");
 }

@@ -13,7 +13,8 @@ from importlib.resources import files
 
 import msgspec
 
-from fleetgrad.errors import FleetgradError
+from fleetgrad.errors import FleetgradError, InputError
+from fleetgrad.server.admin.api import AccessDeniedError
 
 _HOST = "127.0.0.1"
 _SCRIPT_NAMES = ("charts", "dashboard", "dom", "format", "health", "panels")
@@ -56,6 +57,10 @@ class DashboardProxy(ThreadingHTTPServer):
             return HTTPStatus.NOT_FOUND, "text/plain", b"not found"
         try:
             return HTTPStatus.OK, "application/json", msgspec.json.encode(self._queries[name]())
+        except AccessDeniedError as error:
+            return HTTPStatus.UNAUTHORIZED, "text/plain", str(error).encode()
+        except InputError as error:
+            return HTTPStatus.BAD_GATEWAY, "text/plain", str(error).encode()
         except FleetgradError as error:
             return HTTPStatus.SERVICE_UNAVAILABLE, "text/plain", str(error).encode()
 

@@ -1,5 +1,6 @@
 """The evaluated return of committed versions, on few episodes, for monitoring."""
 
+import bisect
 import logging
 import math
 import threading
@@ -26,11 +27,21 @@ logger = logging.getLogger(__name__)
 
 
 def sample_versions(archive: Archive) -> list[tuple[float, int]]:
-    """Return (unix_time, version) over the retained log. The stride is a power of two, so samples recur."""
+    """Return (unix_time, version) over the retained log, and of the promoted version, in log order.
+
+    The stride is a power of two, so samples recur.
+    """
     first_index, head_index = archive.first_index, archive.head_index
     stride = 2 ** math.ceil(math.log2(max((head_index - first_index + 1) / MAX_POINT_COUNT, 1)))
     indexes = [*range(first_index + (1 - first_index) % stride, head_index, stride), head_index]
-    return [(archive.entries.read_entry(i).unix_time, archive.entries.find_version_at(i)) for i in indexes]
+    samples = [(archive.entries.read_entry(i).unix_time, archive.entries.find_version_at(i)) for i in indexes]
+    versions = [version for _, version in samples]
+    if (policy := archive.state.stable_policy) and policy.version not in versions:
+        # A version before the first sample may be pruned, so it takes that sample's time.
+        position = bisect.bisect(versions, policy.version)
+        entry = archive.entries.find_version_entry(policy.version) if position else None
+        samples.insert(position, (entry.unix_time if entry else samples[0][0], policy.version))
+    return samples
 
 
 @cache
