@@ -3,11 +3,12 @@
 `decisions/` has one file for each design decision: the problem, every option with its numbers, and what failed.
 `bugs/` has one file for each bug, grouped by subsystem. A file's name starts with the bug's ID, whose prefix has no meaning.
 A file describes the code of its time. The [manual](../README.md#documentation) describes today's, and
-[known issues](../docs/known-issues.md) lists the bugs that are open. `python journal/create_index.py` writes this page.
+[known issues](../README.md#known-issues) lists the bugs that are open. `python journal/create_index.py` writes this page.
 
 ## Decisions
 
 - [acknowledged-stops](decisions/acknowledged-stops.md): A device counts until it acknowledges a stop, or its lease expires by logged monotonic time
+- [acting-policy](decisions/acting-policy.md): One pure function selects the acting policy, and a replaced policy needs an uninterrupted lease
 - [address-families](decisions/address-families.md): Names with IPv4 and IPv6 addresses
 - [address-validation](decisions/address-validation.md): Long replies over UDP without a handshake
 - [admin-writes](decisions/admin-writes.md): Administrators' writes, bulk enrolment and backups
@@ -23,6 +24,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [batched-gateway](decisions/batched-gateway.md): The gateway decides every request in a batch, and a native library moves the datagrams
 - [boot-bound-lease](decisions/boot-bound-lease.md): A lease belongs to one boot, and is never on disk
 - [bounded-archive](decisions/bounded-archive.md): An archive prunes only rounds, by partitions, after reading them back; used sequence numbers become ranges
+- [bounded-rollout-entries](decisions/bounded-rollout-entries.md): Rollout entries of bounded size
 - [bounded-state](decisions/bounded-state.md): Bounded state and fast repair
 - [budget-across-restarts](decisions/budget-across-restarts.md): No request relies on the wall clock, or on a credit that each restart renews
 - [building-task](decisions/building-task.md): The building task
@@ -111,6 +113,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [power-loss-with-pruning](decisions/power-loss-with-pruning.md): Test the bounded archive with real power loss, while it seals and prunes
 - [predictive-baseline](decisions/predictive-baseline.md): Model predictive control is a baseline of `policy evaluate`, behind a flag
 - [promotion](decisions/promotion.md): A promotion is two versions, and devices hold the first beside the newest
+- [ramps-in-reports](decisions/ramps-in-reports.md): A ramp is one command in a report
 - [ramps](decisions/ramps.md): A ramp is a series of committed rollouts, and the lease's duration travels with each grant
 - [randomized-return-check](decisions/randomized-return-check.md): A device without a model tests the policy in randomized pairs of episodes
 - [reconnection-storm](decisions/reconnection-storm.md): The reconnection storm
@@ -122,9 +125,11 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [release-audit](decisions/release-audit.md): The audit of release 0.5.0
 - [release-checks-0.8.0](decisions/release-checks-0.8.0.md): Checks of release 0.8.0's installation, upgrade and earlier bugs
 - [remembering-colluders](decisions/remembering-colluders.md): Remembering colluders
+- [repository-moves](decisions/repository-moves.md): A move closes the old repository before the new one gets its entry, and a restore follows the log
 - [repository](decisions/repository.md): The log is stored in one create-if-absent sequence, and names its own repository
 - [resistance-heater-lockout](decisions/resistance-heater-lockout.md): The controller gives firmware a lockout for the resistance heater, and does not measure the droop
 - [restore-from-the-repository](decisions/restore-from-the-repository.md): A restore continues the repository's log, and never infers a history
+- [retention-by-choice](decisions/retention-by-choice.md): Pruning only by the operator's choice
 - [return-check-schedule](decisions/return-check-schedule.md): The return check spends its false-alarm bound on clear losses, and pairs have a prime period
 - [rollback-signal](decisions/rollback-signal.md): Getting a rolled-back policy out of buildings
 - [rollout-report](decisions/rollout-report.md): Measuring savings on the utility's meters
@@ -147,7 +152,10 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [stateless-defence](decisions/stateless-defence.md): A defence without memory
 - [steady-rate](decisions/steady-rate.md): A worker reads and admits its requests once for each confirmation
 - [step-size](decisions/step-size.md): Step size, damping and corrective steps
+- [stop-isolation](decisions/stop-isolation.md): A stop needs only the committed head and a quorum
+- [store-timeouts](decisions/store-timeouts.md): Timeouts and failures of the S3 store
 - [suspects](decisions/suspects.md): Ranking suspect devices
+- [table-checkpoints](decisions/table-checkpoints.md): The device table is in memory, with immutable checkpoints
 - [tail-weights](decisions/tail-weights.md): Rows lose weight in the tails of the fleet's excess variance
 - [targeted-attacks](decisions/targeted-attacks.md): Targeted attacks
 - [task-defaults](decisions/task-defaults.md): Default settings for other tasks
@@ -162,6 +170,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [upgrades-and-job-updates](decisions/upgrades-and-job-updates.md): Upgrades, downgrades and a year of job updates
 - [verified-reads](decisions/verified-reads.md): Verifying each read of the archive
 - [version-0-from-the-simulator](decisions/version-0-from-the-simulator.md): Build version 0 and the default scaling from the simulator's description
+- [wait-for-one-command](decisions/wait-for-one-command.md): `--wait` concerns one command
 - [where-the-time-goes](decisions/where-the-time-goes.md): Measure where the time goes at full size, and load the cluster until it breaks
 - [winter](decisions/winter.md): Heating days of `homes.toml`
 
@@ -180,10 +189,16 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [clients-8](bugs/agent/clients-8-lease-renewed-before-rollback.md),
 [clients-9](bugs/agent/clients-9-failing-source-hides-stop.md),
 [clients-10](bugs/agent/clients-10-submissions-displace-fetches.md),
+[devices-1](bugs/agent/devices-1-0.8.0-replaced-stable-policy.md),
+[devices-2](bugs/agent/devices-2-0.8.0-stable-download-resumes.md),
 [devices-2](bugs/agent/devices-2-failed-write-fills-disk.md),
 [devices-3](bugs/agent/devices-3-first-gradient-without-settings.md),
+[devices-5](bugs/agent/devices-5-0.8.0-promotion-after-rollback.md),
 [devices-5](bugs/agent/devices-5-host-names-hide-missing-route.md),
+[devices-6](bugs/agent/devices-6-0.8.0-restore-at-retired-addresses.md),
 [devices-6](bugs/agent/devices-6-foreign-state-crashes-runtime.md),
+[devices-7](bugs/agent/devices-7-0.8.0-stable-device-stops-polling.md),
+[devices-8](bugs/agent/devices-8-0.8.0-damaged-session.md),
 [exchange-1](bugs/agent/exchange-1-http-runtime-is-silent-after-fork.md),
 [field-5](bugs/agent/field-5-blocked-callback-hides-stop.md),
 [field-10](bugs/agent/field-10-signals-under-memory-limit.md),
@@ -200,12 +215,14 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [lease-5](bugs/agent/lease-5-original-state-undoes-stop.md),
 [load-4](bugs/agent/load-4-refusals-lengthen-first-timeout.md),
 [outlier-4](bugs/agent/outlier-4-changing-address-delays-policy.md),
+[outlier-5](bugs/agent/outlier-5-0.8.0-blocked-handler-at-exit.md),
 [outlier-5](bugs/agent/outlier-5-failed-start-keeps-lock.md),
 [recorded-8](bugs/agent/recorded-8-disk-refuses-a-stop.md),
 [recorded-18](bugs/agent/recorded-18-byte-budget-exceptions.md),
 [recorded-19](bugs/agent/recorded-19-restarts-exhaust-the-budget.md),
 [repeat-1](bugs/agent/repeat-1-task-limit-stops-setpoints.md),
 [repeat-2](bugs/agent/repeat-2-blocked-log-blocks-setpoints.md),
+[review-14](bugs/agent/review-14-0.8.0-limits-on-an-unwritable-disk.md),
 [trial-4](bugs/agent/trial-4-failed-starts-use-budget.md),
 [trial-5](bugs/agent/trial-5-hung-http-at-task-limit.md),
 [variant-5](bugs/agent/variant-5-blocked-listener-loses-outcomes.md),
@@ -225,6 +242,10 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [clients-5](bugs/c-client/clients-5-c-submit-blocks-stop.md),
 [clients-6](bugs/c-client/clients-6-c-state-faults.md),
 [devices-1](bugs/c-client/devices-1-c-submit-applies-twice.md),
+[devices-3](bugs/c-client/devices-3-0.8.0-submit-applied-twice.md),
+[devices-4](bugs/c-client/devices-4-0.8.0-addresses-on-a-slow-link.md),
+[devices-9](bugs/c-client/devices-9-0.8.0-daemon-never-polls.md),
+[devices-10](bugs/c-client/devices-10-0.8.0-example-without-parameters.md),
 [field-7](bugs/c-client/field-7-c-submit-holds-lock.md),
 [field-8](bugs/c-client/field-8-c-gradient-is-stale-without-fetch.md),
 [firmware-5](bugs/c-client/firmware-5-c-read-only-state-hides-stop.md),
@@ -232,6 +253,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [firmware-12](bugs/c-client/firmware-12-c-fetch-delays-stop.md),
 [lease-6](bugs/c-client/lease-6-submit-erases-released-report.md),
 [linger-1](bugs/c-client/linger-1-c-fetch-wait-makes-gradients-stale.md),
+[listed-16](bugs/c-client/listed-16-0.8.0-lease-without-stable-policy.md),
 [marker-1](bugs/c-client/marker-1-paused-c-fetch-ignores-queued-stop.md),
 [marker-2](bugs/c-client/marker-2-sigterm-discards-complete-c-fetch.md),
 [signal-1](bugs/c-client/signal-1-request-loop-as-pid-1.md),
@@ -243,6 +265,18 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 
 ### commands
 
+[full-1](bugs/commands/full-1-0.8.0-stop-waits-for-label-check.md),
+[full-3](bugs/commands/full-3-0.8.0-revocation-waits-for-key-index.md),
+[leads-4](bugs/commands/leads-4-0.8.0-delayed-rollback.md),
+[leads-8](bugs/commands/leads-8-0.8.0-role-adds-replica.md),
+[leads-9](bugs/commands/leads-9-0.8.0-min-generation.md),
+[limits-1](bugs/commands/limits-1-0.8.0-revocation-ends-early.md),
+[limits-4](bugs/commands/limits-4-0.8.0-writes-starve-revocation.md),
+[limits-5](bugs/commands/limits-5-0.8.0-stop-waits-for-table.md),
+[limits-6](bugs/commands/limits-6-0.8.0-reads-block-stop.md),
+[limits-7](bugs/commands/limits-7-0.8.0-full-rollout-entry.md),
+[limits-8](bugs/commands/limits-8-0.8.0-lower-share-refused.md),
+[limits-9](bugs/commands/limits-9-0.8.0-concurrent-enrolments.md),
 [load-1](bugs/commands/load-1-rollout-log-traceback.md),
 [operator-1](bugs/commands/operator-1-abandoned-write.md),
 [operator-3](bugs/commands/operator-3-partial-enrolment.md),
@@ -256,9 +290,16 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [recorded-15](bugs/commands/recorded-15-server-key-cannot-be-revoked.md),
 [recorded-24](bugs/commands/recorded-24-small-leftovers.md),
 [reports-11](bugs/commands/reports-11-partial-enrolment.md),
+[review-11](bugs/commands/review-11-0.8.0-ended-ramps-count.md),
 [scale-2](bugs/commands/scale-2-large-rollback.md),
+[storage-1](bugs/commands/storage-1-0.8.0-hung-repository-blocks-stop.md),
+[storage-4](bugs/commands/storage-4-0.8.0-verify-times-out.md),
+[tools-4](bugs/commands/tools-4-0.8.0-refusal-after-commit.md),
+[tools-5](bugs/commands/tools-5-0.8.0-operator-letter-case.md),
 [tools-7](bugs/commands/tools-7-shares-rewritten-by-old-replica.md),
-[tools-9](bugs/commands/tools-9-small-wrong-answers.md)
+[tools-9](bugs/commands/tools-9-small-wrong-answers.md),
+[user-10](bugs/commands/user-10-0.8.0-label-letter-case.md),
+[user-12](bugs/commands/user-12-0.8.0-text-formula-names.md)
 
 ### controller
 
@@ -289,6 +330,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [firmware-10](bugs/controller/firmware-10-gradient-of-faulty-days.md),
 [followup-2](bugs/controller/followup-2-upgrade-reverses-override-without-plan.md),
 [fork-1](bugs/controller/fork-1-upgrade-reverses-override-at-idle-setpoint.md),
+[override-1](bugs/controller/override-1-0.8.0-damaged-control-state.md),
 [override-1](bugs/controller/override-1-long-override-changes-to-idle-setpoint.md),
 [recorded-21](bugs/controller/recorded-21-fault-checks-err.md),
 [recorded-22](bugs/controller/recorded-22-recovery-starts-the-heater.md),
@@ -358,7 +400,10 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [title-3](bugs/files/title-3-detached-subunit-ignored.md),
 [title-4](bugs/files/title-4-note-discards-the-unit.md),
 [title-5](bugs/files/title-5-needless-refusals.md),
-[tools-2](bugs/files/tools-2-rows-above-header.md)
+[tools-2](bugs/files/tools-2-rows-above-header.md),
+[user-5](bugs/files/user-5-0.8.0-revised-event-counts-twice.md),
+[user-6](bugs/files/user-6-0.8.0-weather-in-another-zone.md),
+[user-9](bugs/files/user-9-0.8.0-tariff-minute.md)
 
 ### jobs
 
@@ -366,6 +411,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [core-2](bugs/jobs/core-2-smooth-change-of-code.md),
 [core-5](bugs/jobs/core-5-nan-setting.md),
 [firmware-2](bugs/jobs/firmware-2-update-changes-spaces.md),
+[leads-3](bugs/jobs/leads-3-0.8.0-origin-of-a-job-update.md),
 [learning-8](bugs/jobs/learning-8-code-changed-with-ranges.md),
 [learning-10](bugs/jobs/learning-10-infinite-setting.md),
 [operator-7](bugs/jobs/operator-7-update-hidden-from-audit.md),
@@ -373,6 +419,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [operator-14](bugs/jobs/operator-14-false-change-of-code.md),
 [operator-15](bugs/jobs/operator-15-infinite-setting.md),
 [pilot-2](bugs/jobs/pilot-2-rounding-fails-code-check.md),
+[record-1](bugs/jobs/record-1-0.8.0-job-update-during-a-promotion.md),
 [recorded-23](bugs/jobs/recorded-23-code-check-misses-changes.md),
 [restore-5](bugs/jobs/restore-5-observation-keys-of-old-jobs.md),
 [restore-6](bugs/jobs/restore-6-dead-time-hides-changed-code.md),
@@ -420,17 +467,29 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [admin-4](bugs/monitoring/admin-4-outdated-settings-named-inactive-block.md),
 [admin-7](bugs/monitoring/admin-7-storage-only-replica-unmonitored.md),
 [admin-13](bugs/monitoring/admin-13-storage-only-disk-alerts.md),
+[dashboard-1](bugs/monitoring/dashboard-1-0.8.0-ramped-stop-is-not-deployed.md),
 [dashboard-1](bugs/monitoring/dashboard-1-victims-are-suspects.md),
 [dashboard-2](bugs/monitoring/dashboard-2-honest-groups-raise-alarm.md),
+[dashboard-3](bugs/monitoring/dashboard-3-0.8.0-revoked-viewer-sees-outage.md),
+[dashboard-4](bugs/monitoring/dashboard-4-0.8.0-added-replica-is-never-asked.md),
+[dashboard-5](bugs/monitoring/dashboard-5-0.8.0-page-omits-stable-policy.md),
 [dashboard-5](bugs/monitoring/dashboard-5-pause-shows-late-gradients.md),
 [dashboard-6](bugs/monitoring/dashboard-6-underperformance-as-sensor-fault.md),
+[dashboard-7](bugs/monitoring/dashboard-7-0.8.0-cancelled-ramp-is-listed.md),
 [dashboard-7](bugs/monitoring/dashboard-7-green-without-suspects.md),
 [dashboard-8](bugs/monitoring/dashboard-8-small-wrong-statements.md),
+[dashboard-9](bugs/monitoring/dashboard-9-0.8.0-removal-raises-no-quorum.md),
+[dashboard-10](bugs/monitoring/dashboard-10-0.8.0-full-bar-without-a-stop.md),
+[dashboard-11](bugs/monitoring/dashboard-11-0.8.0-fence-looks-like-outage.md),
+[dashboard-12](bugs/monitoring/dashboard-12-0.8.0-stop-has-no-confirmation.md),
+[dashboard-13](bugs/monitoring/dashboard-13-0.8.0-layout.md),
+[full-5](bugs/monitoring/full-5-0.8.0-metrics-vanish-during-ramp.md),
 [recorded-11](bugs/monitoring/recorded-11-suspects-of-a-strong-coalition.md),
 [reports-4](bugs/monitoring/reports-4-malformed-missing-from-metrics.md),
 [reports-10](bugs/monitoring/reports-10-silent-devices-not-listed.md),
 [reports-12](bugs/monitoring/reports-12-lagging-replica-hides-alerts.md),
 [review-4](bugs/monitoring/review-4-metrics-connections-block-stop.md),
+[tools-6](bugs/monitoring/tools-6-0.8.0-false-alert-series.md),
 [tools-8](bugs/monitoring/tools-8-restart-recounts-submissions.md)
 
 ### replicas
@@ -449,12 +508,14 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [defect-3](bugs/replicas/defect-3-all-wals-replaced-at-once.md),
 [followup-3](bugs/replicas/followup-3-replaced-wal-votes.md),
 [followup-4](bugs/replicas/followup-4-busy-peer-delays-copy.md),
+[full-4](bugs/replicas/full-4-0.8.0-verification-stalls-archiver.md),
 [history-1](bugs/replicas/history-1-stale-report-blocks-rejoin.md),
 [history-2](bugs/replicas/history-2-hung-rejoin-keeps-its-turn.md),
 [history-3](bugs/replicas/history-3-damaged-database-blocks-reinstatement.md),
 [ledger-1](bugs/replicas/ledger-1-outdated-member-list-blocks-rejoin.md),
 [listing-1](bugs/replicas/listing-1-unreadable-copy-keeps-voting.md),
 [load-3](bugs/replicas/load-3-slow-etcd-leader.md),
+[outside-8](bugs/replicas/outside-8-0.8.0-full-temporary-directory.md),
 [placeholder-1](bugs/replicas/placeholder-1-placeholder-url-costs-quorum.md),
 [placeholder-2](bugs/replicas/placeholder-2-leftover-placeholder-blocks-rejoin.md),
 [quorum-1](bugs/replicas/quorum-1-slow-leader-with-long-election-timeout.md),
@@ -517,7 +578,13 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [reports-7](bugs/reports/reports-7-check-accepts-violations.md),
 [savings-1](bugs/reports/savings-1-unrelated-revocations-hide-attrition.md),
 [savings-2](bugs/reports/savings-2-regional-pilot-ignored.md),
-[tally-5](bugs/reports/tally-5-needless-unreliable-reports.md)
+[tally-5](bugs/reports/tally-5-needless-unreliable-reports.md),
+[user-1](bugs/reports/user-1-0.8.0-ramp-splits-period.md),
+[user-2](bugs/reports/user-2-0.8.0-ramped-opt-out.md),
+[user-3](bugs/reports/user-3-0.8.0-stopped-counts-as-stable.md),
+[user-4](bugs/reports/user-4-0.8.0-canary-spans-promotions.md),
+[user-7](bugs/reports/user-7-0.8.0-long-ramp-has-no-report.md),
+[user-8](bugs/reports/user-8-0.8.0-ramp-slows-report.md)
 
 ### restores
 
@@ -532,6 +599,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [bundle-2](bugs/restores/bundle-2-skipped-test-change-applied.md),
 [bundle-3](bugs/restores/bundle-3-opposite-change-named.md),
 [chain-1](bugs/restores/chain-1-replaced-key-hides-copies.md),
+[chain-2](bugs/restores/chain-2-0.8.0-restore-without-options-fences.md),
 [chain-2](bugs/restores/chain-2-abandoned-restore.md),
 [chain-5](bugs/restores/chain-5-unread-copies.md),
 [chain-6](bugs/restores/chain-6-unreadable-copies.md),
@@ -540,6 +608,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [copies-2](bugs/restores/copies-2-clone-at-the-source-path.md),
 [copies-3](bugs/restores/copies-3-trial-forgets-skips.md),
 [copies-4](bugs/restores/copies-4-unnamed-receipt-counts-as-skipped.md),
+[core-2](bugs/restores/core-2-0.8.0-long-pause-needs-repository.md),
 [epoch-1](bugs/restores/epoch-1-skipped-changes-return.md),
 [epoch-2](bugs/restores/epoch-2-clone-receipts-applied.md),
 [epoch-3](bugs/restores/epoch-3-skipped-revocation-returns.md),
@@ -547,8 +616,15 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [epoch-5](bugs/restores/epoch-5-omitted-pilot-and-server-key.md),
 [epoch-6](bugs/restores/epoch-6-killed-restore-lacks-trial-mark.md),
 [epoch-7](bugs/restores/epoch-7-unrelated-cluster-at-source-path.md),
+[fork-3](bugs/restores/fork-3-0.8.0-takeover-omits-fork.md),
 [fork-3](bugs/restores/fork-3-restored-copy-leaves-no-record.md),
 [last-2](bugs/restores/last-2-message-ends-current-exclusion.md),
+[leads-1](bugs/restores/leads-1-0.8.0-large-rollback-needs-repository.md),
+[leads-2](bugs/restores/leads-2-0.8.0-new-disk-stops-devices.md),
+[leads-5](bugs/restores/leads-5-0.8.0-added-replica-not-asked.md),
+[leads-7](bugs/restores/leads-7-0.8.0-rehearsal-fails-verification.md),
+[listed-1](bugs/restores/listed-1-0.8.0-default-retention.md),
+[listed-4](bugs/restores/listed-4-0.8.0-forks-repeat-version.md),
 [manual-2](bugs/restores/manual-2-restore-resets-baseline.md),
 [manual-4](bugs/restores/manual-4-second-restore-history.md),
 [operator-2](bugs/restores/operator-2-repeated-command-without-receipt.md),
@@ -558,6 +634,17 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [operator-8](bugs/restores/operator-8-survivor-restore-while-running.md),
 [operator-11](bugs/restores/operator-11-move-with-running-machine.md),
 [operator-13](bugs/restores/operator-13-late-receipts.md),
+[outside-1](bugs/restores/outside-1-0.8.0-malformed-variable.md),
+[outside-3](bugs/restores/outside-3-0.8.0-throttling-selects-fork.md),
+[outside-4](bugs/restores/outside-4-0.8.0-slow-download.md),
+[outside-5](bugs/restores/outside-5-0.8.0-slow-upload.md),
+[outside-5](bugs/restores/outside-5-0.8.0-upload-on-slow-link.md),
+[outside-6](bugs/restores/outside-6-0.8.0-takeover-by-another-user.md),
+[outside-7](bugs/restores/outside-7-0.8.0-unmounted-share-accepted.md),
+[outside-9](bugs/restores/outside-9-0.8.0-silent-name-server.md),
+[outside-11](bugs/restores/outside-11-0.8.0-missing-cause.md),
+[outside-12](bugs/restores/outside-12-0.8.0-object-lock.md),
+[outside-13](bugs/restores/outside-13-0.8.0-minor-store-faults.md),
 [pilot-1](bugs/restores/pilot-1-reused-path-hides-receipts.md),
 [pilot-5](bugs/restores/pilot-5-partial-exclusion-outlives-original.md),
 [reading-4](bugs/restores/reading-4-rollout-receipt.md),
@@ -573,23 +660,40 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [replay-5](bugs/restores/replay-5-replay-time-hides-omitted-change.md),
 [replay-6](bugs/restores/replay-6-skip-overrides-later-restore.md),
 [reports-9](bugs/restores/reports-9-restore-changes-report.md),
+[restore-1](bugs/restores/restore-1-0.8.0-cluster-lost-during-move.md),
 [restore-1](bugs/restores/restore-1-later-receipt-drops-label.md),
+[restore-2](bugs/restores/restore-2-0.8.0-whole-history-of-empty-repository.md),
 [restore-2](bugs/restores/restore-2-damaged-key-drops-receipts.md),
+[restore-3](bugs/restores/restore-3-0.8.0-old-repository-stays-open.md),
 [restore-3](bugs/restores/restore-3-abandoned-enrolment.md),
+[restore-4](bugs/restores/restore-4-0.8.0-repeated-takeover-does-nothing.md),
 [restore-4](bugs/restores/restore-4-moved-receipts.md),
+[restore-5](bugs/restores/restore-5-0.8.0-rehearsal-overwrites-backup.md),
+[restore-6](bugs/restores/restore-6-0.8.0-no-addresses-after-restore.md),
+[restore-7](bugs/restores/restore-7-0.8.0-new-repository-lacks-policies.md),
 [restore-7](bugs/restores/restore-7-receipts-of-earlier-key.md),
 [restore-8](bugs/restores/restore-8-unchanged-devices-undo-stops.md),
+[restore-9](bugs/restores/restore-9-0.8.0-takeover-option-discards-addresses.md),
 [restore-9](bugs/restores/restore-9-wrong-rule-after-release.md),
+[restore-10](bugs/restores/restore-10-0.8.0-verify-misses-last-objects.md),
+[restore-11](bugs/restores/restore-11-0.8.0-unrelated-recovery-key.md),
+[review-2](bugs/restores/review-2-0.8.0-abandoned-repository-never-closed.md),
+[review-5](bugs/restores/review-5-0.8.0-only-copy-never-uploaded.md),
 [review-epochs-1](bugs/restores/review-epochs-1-needless-conflict.md),
 [review-epochs-2](bugs/restores/review-epochs-2-older-restore-sets-back-backup.md),
 [runbook-1](bugs/restores/runbook-1-abandoned-share-fails-later-restore.md),
 [skip-1](bugs/restores/skip-1-abandoned-epoch-without-record.md),
 [skip-2](bugs/restores/skip-2-abandoned-epoch-hides-missed-change.md),
 [skip-3](bugs/restores/skip-3-generated-chain-accepts-lost-rollout.md),
+[storage-2](bugs/restores/storage-2-0.8.0-longer-rounds-prune.md),
 [tools-1](bugs/restores/tools-1-later-receipts-undo-earlier.md),
+[tools-2](bugs/restores/tools-2-0.8.0-partition-hides-unavailable-repository.md),
+[tools-3](bugs/restores/tools-3-0.8.0-implicit-takeover-changes-ports.md),
 [tools-3](bugs/restores/tools-3-restore-redraws-groups.md),
 [tools-4](bugs/restores/tools-4-receipts-of-replaced-key.md),
 [tools-5](bugs/restores/tools-5-second-restore-while-running.md),
+[tools-7](bugs/restores/tools-7-0.8.0-damaged-backup-is-extended.md),
+[tools-8](bugs/restores/tools-8-0.8.0-replaced-key-hides-history.md),
 [tools-10](bugs/restores/tools-10-trial-receipts.md),
 [variant-3](bugs/restores/variant-3-repeated-enrolment-drops-label.md),
 [variant-4](bugs/restores/variant-4-copy-passes-for-moved-receipts.md),
@@ -613,6 +717,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [outlier-2](bugs/return-check/outlier-2-trial-ignores-event-gain.md),
 [outlier-3](bugs/return-check/outlier-3-mean-imputed-for-sparse-reward.md),
 [pairs-1](bugs/return-check/pairs-1-and-2-rare-days.md),
+[pairs-2](bugs/return-check/pairs-2-0.8.0-frequent-outliers.md),
 [repeat-3](bugs/return-check/repeat-3-margin-ignores-missing-pairs.md),
 [setpoint-1](bugs/return-check/setpoint-1-reward-outlier.md),
 [setpoint-2](bugs/return-check/setpoint-2-missing-reward.md),
@@ -658,6 +763,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 
 [admin-5](bugs/stop-counts/admin-5-rolling-restart-hides-unstopped.md),
 [admin-10](bugs/stop-counts/admin-10-restore-hides-unstopped.md),
+[admin-11](bugs/stop-counts/admin-11-0.8.0-fork-lacks-longer-lease.md),
 [admin-11](bugs/stop-counts/admin-11-restore-hides-firmware-without-lease.md),
 [admin-12](bugs/stop-counts/admin-12-refused-fetch-is-recorded.md),
 [cluster-2](bugs/stop-counts/cluster-2-clock-offset-hides-rolled-back-devices.md),
@@ -667,14 +773,26 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [counter-1](bugs/stop-counts/counter-1-upper-bound-changes-activity.md),
 [counter-2](bugs/stop-counts/counter-2-retries-hide-c-device.md),
 [counter-3](bugs/stop-counts/counter-3-delayed-request-replaces-fault.md),
+[dashboard-2](bugs/stop-counts/dashboard-2-0.8.0-acting-devices-are-off.md),
 [dashboard-3](bugs/stop-counts/dashboard-3-revoked-device-still-acts.md),
 [dashboard-4](bugs/stop-counts/dashboard-4-rolled-back-counts-as-latest.md),
+[dashboard-5](bugs/stop-counts/dashboard-5-0.8.0-stable-counts-as-latest.md),
+[dashboard-6](bugs/stop-counts/dashboard-6-0.8.0-stable-policy-on-no-device.md),
+[dashboard-8](bugs/stop-counts/dashboard-8-0.8.0-rollback-timed-from-ramp.md),
 [followup-1](bugs/stop-counts/followup-1-delayed-fetch-hides-device.md),
+[full-2](bugs/stop-counts/full-2-0.8.0-acknowledgement-loop.md),
 [ledger-2](bugs/stop-counts/ledger-2-saved-clock-sample-counts-expired-leases.md),
+[limits-2](bugs/stop-counts/limits-2-0.8.0-wait-counts-earlier-stop.md),
+[limits-3](bugs/stop-counts/limits-3-0.8.0-wait-counts-offline-devices.md),
 [median-1](bugs/stop-counts/median-1-slow-clock-hides-devices.md),
 [outlier-6](bugs/stop-counts/outlier-6-stopped-submit-counts-as-unstopped.md),
 [pilot-4](bugs/stop-counts/pilot-4-slow-clock-spreads-old-reports.md),
 [repeat-6](bugs/stop-counts/repeat-6-full-restart-loses-reports.md),
+[review-3](bugs/stop-counts/review-3-0.8.0-table-trusts-lost-columns.md),
+[review-4](bugs/stop-counts/review-4-0.8.0-silence-ends-wait.md),
+[review-7](bugs/stop-counts/review-7-0.8.0-stop-invalidates-checkpoint.md),
+[review-8](bugs/stop-counts/review-8-0.8.0-rebuilt-table-counts-more.md),
+[review-12](bugs/stop-counts/review-12-0.8.0-cursors-outlive-table.md),
 [sample-1](bugs/stop-counts/sample-1-backward-step-reorders-a-gap.md),
 [skew-1](bugs/stop-counts/skew-1-corrected-clock-ends-gaps.md),
 [skew-3](bugs/stop-counts/skew-3-corrected-clock-expires-reports.md),

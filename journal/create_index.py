@@ -9,7 +9,7 @@ INTRODUCTION = """# Journal
 `decisions/` has one file for each design decision: the problem, every option with its numbers, and what failed.
 `bugs/` has one file for each bug, grouped by subsystem. A file's name starts with the bug's ID, whose prefix has no meaning.
 A file describes the code of its time. The [manual](../README.md#documentation) describes today's, and
-[known issues](../docs/known-issues.md) lists the bugs that are open. `python journal/create_index.py` writes this page.
+[known issues](../README.md#known-issues) lists the bugs that are open. `python journal/create_index.py` writes this page.
 """  # noqa: E501
 
 
