@@ -90,3 +90,15 @@ def test_update_leaves_foreign_files_unchanged_and_fails(cluster):
     assert read_identity(path).root and not read_identity(path.with_name("other-key.json")).root
     with pytest.raises(InputError, match=r"no \.json file"):
         cluster.run_command("keys", "update-files", cluster.operators[0])
+
+
+def test_rehearsal_updates_only_its_own_files(cluster):
+    enrol_devices(cluster, {"real": None})
+    text = (path := cluster.root / "files" / "real.json").read_text()
+    cluster.restore_repository("--allow-running-original")
+    enrol_devices(cluster, {"test": None})
+    with pytest.raises(
+        InputError, match=r"failed_count=1 of file_count=2.*real\.json.*this cluster is a rehearsal"
+    ):
+        cluster.run_command("keys", "update-files", path.parent)
+    assert path.read_text() == text

@@ -19,6 +19,7 @@ from fleetgrad.agent.identity import Identity, convert_to_document, encode_serve
 from fleetgrad.agent.store import Document, write_private_file
 from fleetgrad.coordinator.entries import Entry, Restore, RestoreKind
 from fleetgrad.deployment.operators import read_operator_certificate
+from fleetgrad.deployment.rehearsals import find_rehearsal_index
 from fleetgrad.deployment.server_key import confirm_server_key
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
@@ -220,6 +221,7 @@ def update_provisioning_files(client: AdminClient, paths: Sequence[Path]) -> Upd
         raise InputError("the cluster has no root key; run `fleetgrad keys init`")
     fields, failures = encode_server_fields(key.public_key, key.root, key.generation), list[str]()
     file_count = updated_count = 0
+    is_rehearsal = find_rehearsal_index(client) is not None  # it has the device keys of production
 
     def update_file(path: Path, document: Document) -> bool:
         try:
@@ -235,10 +237,12 @@ def update_provisioning_files(client: AdminClient, paths: Sequence[Path]) -> Upd
                 files[path] = _read_document(path)
             except InputError as error:
                 failures.append(str(error))
-        records = client.find_devices(document["name"] for document, _ in files.values())
+        records = client.find_devices((d["name"] for d, _ in files.values()), includes_reports=False)
         documents = {}
         for path, (document, device_key) in files.items():
-            if (record := records.get(document["name"])) and record.public_key == device_key.hex():
+            if is_rehearsal and document.get("fleet_id") != key.root.fleet_id.hex():
+                failures.append(f"{path}: it has another fleet_id, and this cluster is a rehearsal")
+            elif (record := records.get(document["name"])) and record.public_key == device_key.hex():
                 documents[path] = document
             else:
                 failures.append(f"{path}: name={document['name']!r} is not enrolled with this file's key")
