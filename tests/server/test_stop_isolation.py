@@ -75,8 +75,6 @@ class AdminProcess:
     def _intercept(self, request, answer):
         if isinstance(request, api.ConfirmLog):
             return answer(request)
-        if isinstance(request, api.SummarizeRollout):  # it follows the commit
-            raise api.UnavailableError("no counts")
         try:
             return msgspec.msgpack.decode(self.start_request(request)[0].result(TIMEOUT_SECONDS).body)
         except web.HTTPException as error:
@@ -105,6 +103,7 @@ class AdminProcess:
 def process(tmp_path, monkeypatch):
     monkeypatch.setattr(service, "ROUND_PRIORITY_SECONDS", 1e-9)
     monkeypatch.setattr(service, "BRIEF_PRIORITY_SECONDS", 0)
+    monkeypatch.setattr(service, "READ_TIMEOUT_SECONDS", 2 * TIMEOUT_SECONDS)
     cluster = ArchiveCluster(tmp_path, monkeypatch)
     cluster.run_command("agents", "enrol", cluster.write_devices({"a": "north", "b": "North", "c": "south"}))
     cluster.run_command("rollout", "set", 1)

@@ -171,9 +171,13 @@ class AdminService:
 
     def _choose_reader(self, caller: Caller, request: api.Request) -> ArchiveReader:
         """A viewer cannot write, so none of its reads is preliminary."""
-        is_lookup = isinstance(request, api.DeviceLookup) or (
-            isinstance(request, api.ListAdminEntries) and request.max_count <= api.MAX_LOOKUP_ENTRY_COUNT
-        )
+        match request:
+            case api.ListAdminEntries(max_count=max_count):
+                is_lookup = max_count <= api.MAX_LOOKUP_ENTRY_COUNT
+            case api.SummarizeRollout(max_device_count=device_count):  # `rollout set` ends with it
+                is_lookup = device_count is not None
+            case _:
+                is_lookup = isinstance(request, api.DeviceLookup)
         access = caller.find_access(self.authenticator.follow_log(self._follower.archive))
         return self._readers.lookups if is_lookup and access > Access.VIEWER else self._readers.reads
 
