@@ -24,6 +24,8 @@ Otherwise every cluster restored from the newer repository would be fenced at it
 Repeating `repository init` with the same URL and `--abandon-current` failed with `is not empty`, which left no way out of a waiting move. It now commits an entry that only abandons.
 
 **Test.** `test_move_model.py` runs 20 generated sequences of 16 steps, kills steps after a write, and reads the restores after every write to a store. Without the order, it finds the loss.
+It also found that an abandoned, unfilled repository ended the search for pruned rounds, although the one before it had them.
+`test_unfilled_repository_does_not_hide_the_history_before_it` covers that.
 
 ## Backups stay unsealed with the cluster directory (listed-8)
 

@@ -119,18 +119,33 @@ class RepositoryHistory:
         self._entry_downloads = _Downloads[Sequence[bytes]]()
         self._policy_downloads = _Downloads[bytes]()
 
+    def _search_repositories(self, read: Callable[[Repository], Result | None], description: str) -> Result:
+        """An earlier repository may be lost, or never have been filled. Those before it still count.
+
+        A failure of the current one ends the search, because pruning relies on what that holds.
+        """
+        failures = list[Exception]()
+        for index, repository in enumerate(self._iterate_repositories()):
+            try:
+                if (result := read(repository)) is not None:
+                    return result
+            except (RepositoryError, InputError) as error:
+                if not index:
+                    raise
+                failures.append(error)
+        raise RepositoryError("; ".join(map(str, failures)) or f"no repository has {description}")
+
     def download_entries(self, previous: Partition, partition: Partition) -> Sequence[bytes]:
         """As `read_entries`, but never from the cache."""
+
+        def find_entries(repository: Repository) -> list[bytes] | None:
+            end = partition.head_index, partition.head_hash
+            return repository.read_entries(previous.head_index + 1, *end) or find_copied_entries(
+                repository, *end
+            )
+
         with _report_failure(partition):
-            for repository in self._iterate_repositories():
-                entries = repository.read_entries(
-                    previous.head_index + 1, partition.head_index, partition.head_hash
-                )
-                if entries := entries or find_copied_entries(
-                    repository, partition.head_index, partition.head_hash
-                ):
-                    return entries
-            raise RepositoryError("no repository has them")
+            return self._search_repositories(find_entries, "them")
 
     def read_entries(self, previous: Partition, partition: Partition) -> Sequence[bytes]:
         return self._entry_downloads.get_result(
@@ -142,7 +157,6 @@ class RepositoryHistory:
 
     def _download_policy(self, partition: Partition) -> bytes:
         with _report_failure(partition):
-            for repository in self._iterate_repositories():
-                if (data := find_policy(repository, partition.head_index)) is not None:
-                    return data
-            raise RepositoryError(f"no repository has the policy of version={partition.version}")
+            return self._search_repositories(
+                partial(find_policy, index=partition.head_index), f"the policy of version={partition.version}"
+            )

@@ -12,6 +12,7 @@ import contextlib
 import itertools
 import random
 import shutil
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -108,9 +109,9 @@ class MoveModel:
         self.cluster.move_repository(url := url or self.cluster.archive.state.repository.url, *options)
         self.known_url = url
 
-    def abandon_repository(self):
+    def abandon_repository(self, keeps_url=True):
         self.has_open_repository = True
-        self.rng.choice([self.move_repository, self.repeat_move])("--abandon-current")
+        self.rng.choice([self.move_repository, *[self.repeat_move] * keeps_url])("--abandon-current")
 
     def close_repositories(self):
         self.cluster.upload_log()
@@ -164,8 +165,9 @@ class MoveModel:
         else:
             has_outage = step != self.delete_old_repositories and self.rng.random() < 0.25
             self.hidden_url = self.rng.choice(self.urls[-2:]) if has_outage else None
-            if step in (self.repeat_move, self.abandon_repository) and self.hidden_url == self.urls[-1]:
-                self.hidden_url = None  # the command would create the hidden directory again
+            current_url = self.cluster.archive.state.repository.url
+            if step == self.abandon_repository and self.hidden_url == current_url:
+                step = partial(self.abandon_repository, keeps_url=False)  # it would create that URL again
             with (
                 hide_directories(*filter(None, [self.hidden_url])),
                 contextlib.suppress(FleetgradError, ProcessKilledError),

@@ -198,3 +198,15 @@ def test_rehearsal_gets_no_key_of_production(cluster):
     production_key = cluster.private_key
     cluster.restore_repository("--allow-running-original", "--replace-server-key")
     assert production_key not in cluster.list_keys()
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_unfilled_repository_does_not_hide_the_history_before_it(cluster, is_lost):
+    assert cluster.prune_archive()
+    url = commit_move(cluster, "unfilled")
+    if is_lost:
+        shutil.rmtree(url)
+    cluster.move_repository("third", "--abandon-current")
+    cluster.open_cluster(cluster.directory)  # empties the caches
+    cluster.copy_history()
+    assert cluster.verify_repository(cluster.root / "third")["has_whole_history"]
