@@ -135,11 +135,13 @@ def test_lost_replica_of_three_is_removed_before_its_replacement_is_added(tmp_pa
         wait_for_round(AdminClient(cluster.layout.directory))
         assert list_voter_names(cluster, B) == [A, B, E]
         AdminClient(cluster.layout.directory).set_rollout(0.5)
+        original_version = membership.fetch_membership(cluster.layout).version
     request = RestoreRequest(tmp_path / "restored", kind=RestoreKind.TAKEOVER)
     recovery_key = read_recovery_key(cluster.layout.recovery_key_path)
     restore_repository(open_store(str(tmp_path / "cluster-repository")), recovery_key, request)
     assert load_endpoints(request.directory) == load_endpoints(cluster.layout.directory)
     with LocalCluster(request.directory) as restored:
+        assert membership.fetch_membership(restored.layout).version > original_version
         wait_until_active(restored, start_new_replica(restored))
         assert list_voter_names(restored, A) == [A, B, E, F]
 

@@ -1,5 +1,7 @@
 """Which changes of the membership record an operator may make."""
 
+import itertools
+
 import pytest
 from msgspec.structs import replace
 
@@ -82,3 +84,19 @@ def test_record_gives_the_replicas_and_the_file_their_addresses():
     applied = config.apply_membership(add_replica(create_membership(3), ADDRESSES[3], NAMES, 7))
     assert applied.peers == (moved, ADDRESSES[2], ADDRESSES[3])
     assert (applied.inactive_names, applied.majority_count) == ([NAMES[3]], 2)
+
+
+@pytest.mark.parametrize("file_index", range(4))
+@pytest.mark.parametrize("record_indexes", list(itertools.product(range(4), repeat=2)))
+def test_peers_include_those_of_the_latest_source_and_none_that_a_record_removed(file_index, record_indexes):
+    history = [create_membership(3)]
+    for index in range(1, 4):  # replica-0 stays, and its peers are replaced
+        joining = add_replica(history[-1], ADDRESSES[index + 2], NAMES, 1)
+        leaving = remove_replicas(complete_changes(joining, NAMES, NAMES, 1), [NAMES[index]], NAMES)
+        history.append(complete_changes(leaving, NAMES, [], 1))
+    config = ReplicaConfig(NAMES[0], "0.0.0.0", 1, tuple(history[file_index].list_addresses()))
+    applied = config.apply_membership(*(history[index] for index in record_indexes), None)
+    latest_record = history[max(record_indexes)]
+    assert set(applied.replicas) >= set(history[max(file_index, *record_indexes)].list_addresses())
+    assert not {peer.name for peer in applied.peers} & set(latest_record.list_names(ReplicaPhase.REMOVED))
+    assert applied.active_names == latest_record.list_names(ReplicaPhase.ACTIVE)

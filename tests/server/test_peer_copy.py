@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import socket
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 from aiohttp import ClientSession, test_utils, web
 
+from fleetgrad.server.archiver import peer_copy
 from fleetgrad.server.archiver.client import FILE_PATH, ArchiveStatus
 from fleetgrad.server.archiver.peer_copy import ArchiveFileServer, copy_archive_from_peer
 from fleetgrad.storage.archive import Archive
@@ -54,3 +56,40 @@ def test_busy_peer_does_not_delay_the_copy_from_an_idle_one(tmp_path):
     with contextlib.closing(Archive(source_path)):
         asyncio.run(copy_archive())
         assert copy_path.stat().st_size == source_path.stat().st_size
+
+
+@pytest.mark.parametrize("is_stalled", [False, True])
+def test_copy_ends_early_only_if_the_receiver_makes_no_progress(tmp_path, monkeypatch, is_stalled):
+    """The slow receiver takes less than a chunk in twice the timeout."""
+    monkeypatch.setattr(peer_copy, "STALL_TIMEOUT_SECONDS", 2.0)
+    path = tmp_path / "archive.sqlite"
+
+    has_ended = asyncio.Event()
+
+    async def handle_request(request):
+        try:
+            return await ArchiveFileServer(path, asyncio.Lock()).handle_request(request)
+        finally:
+            has_ended.set()
+
+    async def receive_file():
+        application, loop = web.Application(), asyncio.get_running_loop()
+        application.router.add_get(FILE_PATH, handle_request)
+        async with test_utils.TestServer(application) as server, asyncio.timeout(60):
+            with socket.socket() as receiver:
+                receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+                receiver.setblocking(False)
+                await loop.sock_connect(receiver, (server.host, server.port))
+                await loop.sock_sendall(receiver, f"GET {peer_copy._FILE_TARGET} HTTP/1.0\r\n\r\n".encode())
+                if is_stalled:
+                    await has_ended.wait()
+                byte_count, slow_end_time = 0, loop.time() + (0 if is_stalled else 4)
+                with contextlib.suppress(ConnectionResetError):
+                    while data := await loop.sock_recv(receiver, 1 << 16):
+                        byte_count += len(data)
+                        await asyncio.sleep(0.05 if loop.time() < slow_end_time else 0)
+                return byte_count
+
+    with contextlib.closing(Archive(path)) as archive:
+        archive.connection.executescript("CREATE TABLE padding AS SELECT zeroblob(12000000)")
+        assert (asyncio.run(receive_file()) < 12_000_000) == is_stalled

@@ -182,12 +182,18 @@ class ReplicaConfig(Section, frozen=True):
         )
         return Membership(membership.version, tuple(records))
 
-    def apply_membership(self, membership: Membership | None) -> "ReplicaConfig":
-        """Return the configuration with this replica, and the others of `State.membership` that remain."""
+    def apply_membership(self, *memberships: Membership | None) -> "ReplicaConfig":
+        """Return the configuration with this replica, and every other that is not known to be removed.
+
+        Every list of peers comes from here. The file may be later than the latest of `memberships`, so its
+        replicas that the record lacks stay, as joining: they may be the only members that remain.
+        """
+        membership = max(filter(None, memberships), key=lambda record: record.version, default=None)
         if membership is None:
             return self
         addresses = self.resolve_membership(membership).list_addresses()
-        replicas = tuple(dict.fromkeys([*addresses, self.address]))
+        later_addresses = [replica for replica in self.replicas if not membership.get_phase(replica.name)]
+        replicas = tuple(dict.fromkeys([*addresses, *later_addresses, self.address]))
         return msgspec.structs.replace(self, replicas=replicas, membership=membership)
 
     @property

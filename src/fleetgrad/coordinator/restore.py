@@ -54,7 +54,9 @@ def _create_restore(
     fork = None
     if kind is RestoreKind.COPY and (link := state.repository):
         fork = Fork(link.url, link.repository_id, version, replaces_server_key)
-    membership = Membership(1, tuple(map(ReplicaRecord, addresses))) if addresses else None
+    # Supervisors adopt the highest version, and an archive that replays the log reports each earlier record.
+    membership_version = state.membership.version + 1 if state.membership else 1
+    membership = Membership(membership_version, tuple(map(ReplicaRecord, addresses))) if addresses else None
     return Restore(source_version, step, kind=kind, repository=repository, fork=fork, membership=membership)
 
 

@@ -17,17 +17,14 @@ import uvloop
 
 from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.errors import FleetgradError
-from fleetgrad.server.archiver.client import (
-    DAMAGED_ARCHIVE_EXIT_CODE,
-    create_peer_clients,
-    get_replacement_path,
-)
+from fleetgrad.server.archiver.client import DAMAGED_ARCHIVE_EXIT_CODE, get_replacement_path
 from fleetgrad.server.archiver.initial_log import download_initial_archive
 from fleetgrad.server.archiver.key_copy import KeyCopier
 from fleetgrad.server.archiver.maintenance import maintain_etcd
 from fleetgrad.server.archiver.peer_copy import copy_archive_from_peer
 from fleetgrad.server.archiver.retention import complete_repository, prune_archive
-from fleetgrad.server.archiver.service import Archiver, OutdatedArchiveError
+from fleetgrad.server.archiver.service import Archiver, BlockedArchiveError, OutdatedArchiveError
+from fleetgrad.server.archiver.sources import find_source_peers
 from fleetgrad.server.archiver.upload import UploadService
 from fleetgrad.server.archiver.verification import is_large_archive, verify_archive
 from fleetgrad.server.connections import create_session, serve_internal_routes
@@ -45,6 +42,8 @@ _PEER_WAIT_SECONDS = 5.0
 """For how long a damaged archive stays out of use while no peer has an intact one. They may be starting."""
 _MAX_COPY_RETRY_SECONDS = 15.0
 _DOWNLOAD_RETRY_SECONDS = 1.0
+_VERIFICATION_IDLE_RATIO = 10
+"""After a failed verification, the next one waits for this multiple of its duration."""
 
 logger = logging.getLogger(__name__)
 
@@ -78,6 +77,21 @@ async def _verify_periodically(
             due_time = time.monotonic() + _LARGE_ARCHIVE_DELAY_SECONDS
 
 
+def _get_first_cause(error: BaseException) -> BaseException:
+    return _get_first_cause(error.exceptions[0]) if isinstance(error, BaseExceptionGroup) else error
+
+
+async def _wait_until_intact(path: Path) -> None:
+    """A read error looks like damage, but can end."""
+    duration_seconds = 0.0
+    while True:
+        await asyncio.sleep(_PEER_WAIT_SECONDS + _VERIFICATION_IDLE_RATIO * duration_seconds)
+        start_time = time.monotonic()
+        with contextlib.suppress(FleetgradError, sqlite3.Error, OSError):
+            return await asyncio.to_thread(verify_archive, path)
+        duration_seconds = time.monotonic() - start_time
+
+
 async def _serve_archive(config: ReplicaConfig, archiver: Archiver) -> None:
     uploads, keys = UploadService(config, archiver), KeyCopier(archiver, _get_config_path())
     routes = archiver.list_routes() + uploads.list_routes() + keys.list_routes()
@@ -100,7 +114,7 @@ async def _serve_damaged_archive(config: ReplicaConfig, archiver: Archiver) -> N
         await archiver.mark_damaged()
         await _serve_archive(config, archiver)
     except* DamagedArchiveError as errors:
-        logger.error("cannot use the damaged archive: %s", errors.exceptions[0])
+        logger.error("cannot use the damaged archive: %s", _get_first_cause(errors))
 
 
 def _open_archive(path: Path) -> Archive:
@@ -125,8 +139,8 @@ class _ArchiverProcess:
     def create_heartbeat(self) -> Heartbeat | None:
         return None if self._archiver and self._archiver.is_blocked else Heartbeat(problem=self._problem)
 
-    async def run_until_replaceable(self) -> None:
-        """Return once the archive is damaged, and a verified copy of a peer's is ready to replace it."""
+    async def run_until_repaired(self) -> int:
+        """Return the exit code once a damaged archive is intact again, or a peer's copy can replace it."""
         path = self._config.archive_path
         shutil.rmtree(get_replacement_path(self._config).parent, ignore_errors=True)
         path.parent.mkdir(parents=True, exist_ok=True)
@@ -136,15 +150,25 @@ class _ArchiverProcess:
             await self._serve_intact_archive()
         except* DamagedArchiveError as errors:
             self._is_outdated = errors.split(OutdatedArchiveError)[1] is None
-            self._problem = f"{errors.exceptions[0]}; it is kept until a peer delivers an intact copy"
+            is_blocked = errors.subgroup(BlockedArchiveError) is not None
+            self._problem = f"{_get_first_cause(errors)}; it is kept until a peer delivers an intact copy"
         logger.error("%s", self._problem)
-        await self._wait_for_replacement()
+        replacement = asyncio.create_task(self._wait_for_replacement())
+        if not is_blocked:
+            verification = asyncio.create_task(_wait_until_intact(path))
+            await asyncio.wait([replacement, verification], return_when=asyncio.FIRST_COMPLETED)
+            if not replacement.done():
+                await verification
+                logger.warning("the archive passes its verification again; restarting the archiver")
+                return 0
+        await replacement
+        return DAMAGED_ARCHIVE_EXIT_CODE
 
     async def _obtain_archive(self) -> None:
         """If the archive is still absent afterwards, it starts empty until a peer has entries."""
         config, path = self._config, self._config.archive_path
         while not path.exists():
-            peers = create_peer_clients(config, self._session)
+            peers = await find_source_peers(config, self._session, None)
             await copy_archive_from_peer(self._session, peers, path, defers_verification=True)
             try:
                 if not path.exists():
@@ -182,12 +206,12 @@ class _ArchiverProcess:
         async with asyncio.TaskGroup() as tasks:
             while True:
                 start_time = time.monotonic()
-                config = self._archiver.config if self._archiver else self._config
-                peers = create_peer_clients(config, self._session)
+                membership = self._archiver.status.membership if self._archiver else None
+                peers = await find_source_peers(self._config, self._session, membership)
                 await copy_archive_from_peer(self._session, peers, path, min_head_index, self._is_outdated)
                 if path.exists():
                     break
-                if usable_archiver and not service and time.monotonic() > resume_time:
+                if usable_archiver and (not service or service.done()) and time.monotonic() > resume_time:
                     service = tasks.create_task(_serve_damaged_archive(self._config, usable_archiver))
                 await asyncio.sleep(retry_seconds + time.monotonic() - start_time)
                 retry_seconds = min(1.5 * retry_seconds, _MAX_COPY_RETRY_SECONDS)
@@ -201,8 +225,7 @@ async def _run_until_failure(config: ReplicaConfig) -> NoReturn:
         async with create_session(config) as session, asyncio.TaskGroup() as tasks:
             process = _ArchiverProcess(config, session)
             tasks.create_task(send_heartbeats(process.create_heartbeat))
-            await process.run_until_replaceable()
-            os._exit(DAMAGED_ARCHIVE_EXIT_CODE)
+            os._exit(await process.run_until_repaired())
     except* Exception:
         logger.exception("the archiver failed")
     os._exit(1)

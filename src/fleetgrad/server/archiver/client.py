@@ -21,6 +21,9 @@ DESCRIPTOR_PATH = "/v1/repository-descriptor"
 SERVER_KEY_PATH = "/v1/server-key"
 KEY_READINESS_PATH = "/v1/key-readiness"
 CONFIRMATION_TIMEOUT_SECONDS = 8.0
+STALL_TIMEOUT_SECONDS = 30.0
+DOWNLOAD_TIMEOUT = aiohttp.ClientTimeout(sock_connect=STALL_TIMEOUT_SECONDS, sock_read=STALL_TIMEOUT_SECONDS)
+"""A transfer that makes progress has no time limit."""
 DAMAGED_ARCHIVE_EXIT_CODE = 3
 """The archive is damaged, and a verified copy of a peer's is at `get_replacement_path`."""
 
@@ -114,10 +117,14 @@ class ArchiverClient:
         readiness = await fetch_document(self._session, url, KeyReadiness, timeout_seconds)
         return readiness or KeyReadiness.UNREACHABLE
 
-    async def fetch_entries(self, first_index: int, timeout_seconds: float = 30.0) -> list[bytes] | None:
+    async def fetch_entries(self, first_index: int) -> list[bytes] | None:
         """Return one batch of consecutive entries from `first_index` on."""
         url = f"{self.url}{ENTRIES_PATH}/{first_index}"
-        return await fetch_document(self._session, url, list[bytes], timeout_seconds)
+        try:
+            async with self._session.get(url, timeout=DOWNLOAD_TIMEOUT, raise_for_status=True) as response:
+                return msgspec.msgpack.decode(await response.read(), type=list[bytes])
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+            return None
 
 
 def create_peer_clients(config: ReplicaConfig, session: aiohttp.ClientSession) -> list[ArchiverClient]:

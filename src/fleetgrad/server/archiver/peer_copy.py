@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import logging
 import os
+import socket
 import sqlite3
 import threading
 from collections import deque
@@ -14,7 +15,12 @@ from pathlib import Path
 import aiohttp
 from aiohttp import web
 
-from fleetgrad.server.archiver.client import FILE_PATH, ArchiverClient
+from fleetgrad.server.archiver.client import (
+    DOWNLOAD_TIMEOUT,
+    FILE_PATH,
+    STALL_TIMEOUT_SECONDS,
+    ArchiverClient,
+)
 from fleetgrad.server.archiver.verification import receive_archive_file, remove_database
 from fleetgrad.storage.archive import DamagedArchiveError
 from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION
@@ -22,14 +28,16 @@ from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION
 _FILE_TARGET = f"{FILE_PATH}?max_format_version={ARCHIVE_FORMAT_VERSION}"
 """A peer with a later format refuses the request."""
 _CHUNK_BYTES = 4 << 20
-_STALL_TIMEOUT_SECONDS = 30.0
-_DOWNLOAD_TIMEOUT = aiohttp.ClientTimeout(
-    sock_connect=_STALL_TIMEOUT_SECONDS, sock_read=_STALL_TIMEOUT_SECONDS
-)
 _RETRY_SECONDS = 2.0
 _MAX_ATTEMPT_COUNT = 300
 
 logger = logging.getLogger(__name__)
+
+
+def _set_stall_timeout(request: web.Request) -> None:
+    """Only the kernel sees the receiver's progress: on a slow link, one write can wait for minutes."""
+    if connection := request.get_extra_info("socket"):
+        connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, int(1000 * STALL_TIMEOUT_SECONDS))
 
 
 class ArchiveFileServer:
@@ -66,9 +74,10 @@ class ArchiveFileServer:
             response.content_length = file_bytes = os.fstat(self._descriptor).st_size
             await response.prepare(request)
             try:
+                _set_stall_timeout(request)
                 for offset in range(0, file_bytes, _CHUNK_BYTES):
                     chunk = await asyncio.to_thread(os.pread, self._descriptor, _CHUNK_BYTES, offset)
-                    await asyncio.wait_for(response.write(chunk), _STALL_TIMEOUT_SECONDS)
+                    await response.write(chunk)
             except OSError as error:
                 logger.warning("stopped sending the archive to %s: %r", request.remote, error)
                 response.force_close()
@@ -82,7 +91,7 @@ async def forward_archive_file(
     response = web.StreamResponse()
     try:
         async with session.get(
-            archiver_url + _FILE_TARGET, timeout=_DOWNLOAD_TIMEOUT, raise_for_status=True
+            archiver_url + _FILE_TARGET, timeout=DOWNLOAD_TIMEOUT, raise_for_status=True
         ) as source:
             response.content_length = source.content_length
             await response.prepare(request)
@@ -98,7 +107,7 @@ async def forward_archive_file(
 async def _download_file(
     session: aiohttp.ClientSession, url: str, path: Path, defers_verification: bool
 ) -> None:
-    async with session.get(url, timeout=_DOWNLOAD_TIMEOUT, raise_for_status=True) as response:
+    async with session.get(url, timeout=DOWNLOAD_TIMEOUT, raise_for_status=True) as response:
         with contextlib.ExitStack() as stack:
             file = stack.enter_context(receive_archive_file(path, defers_verification))
             async for chunk in response.content.iter_any():

@@ -27,6 +27,7 @@ from fleetgrad.server.archiver.client import (
     create_peer_clients,
 )
 from fleetgrad.server.archiver.peer_copy import ArchiveFileServer
+from fleetgrad.server.archiver.sources import find_source_peers
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.server.connections import create_document_response, create_local_etcd_client
 from fleetgrad.server.pacing import extend_if_starved
@@ -42,7 +43,7 @@ Result = TypeVar("Result")
 
 _BATCH_ENTRY_COUNT = 64
 _BATCH_BYTES = 2 * MAX_ENTRY_BYTES
-"""Bounds a response to a peer, which must arrive within the peer's timeout on a slow link."""
+"""Bounds a response to a peer."""
 _POLL_SECONDS = 0.25
 _EARLY_NOTIFICATION_SECONDS = 0.02
 _MIN_RETRY_SECONDS = 1.0
@@ -52,7 +53,11 @@ _SLOW_ACCESS_SECONDS = 60.0
 logger = logging.getLogger(__name__)
 
 
-class OutdatedArchiveError(DamagedArchiveError):
+class BlockedArchiveError(DamagedArchiveError):
+    """The archive cannot take the next entry, for a cause that no verification finds."""
+
+
+class OutdatedArchiveError(BlockedArchiveError):
     """The peers have pruned the entries that this archive needs next, so a peer's copy replaces it."""
 
 
@@ -177,7 +182,7 @@ class Archiver:
                 if (
                     error.sqlite_errorcode == sqlite3.SQLITE_READONLY
                 ):  # no read checks the header's write version
-                    raise DamagedArchiveError(f"the archive is not writable: {error}") from error
+                    raise BlockedArchiveError(f"the archive is not writable: {error}") from error
                 self._report_error(
                     f"cannot write the archive at head_index={self.status.head_index}: {error}"
                 )
@@ -221,7 +226,7 @@ class Archiver:
         statuses = await asyncio.gather(*(peer.fetch_status() for peer in self.peers))
         applied_count = sum(bool(s and s.head_index >= index and not s.has_later_format) for s in statuses)
         if applied_count >= self.config.majority_count:
-            raise DamagedArchiveError(f"a majority of archives applied what this one rejects: {error}")
+            raise BlockedArchiveError(f"a majority of archives applied what this one rejects: {error}")
         if self._rejected_index != index:
             self._rejected_index, self._retry_seconds = index, _MIN_RETRY_SECONDS
             await asyncio.to_thread(verify_archive, self._config.archive_path)
@@ -238,7 +243,7 @@ class Archiver:
 
     async def _copy_from_peers(self) -> None:
         """Archives hold only committed entries, so any peer is a safe source, with or without a quorum."""
-        peers = self.peers
+        peers = await find_source_peers(self._config, self._session, self.status.membership)
         statuses = await asyncio.gather(*(peer.fetch_status() for peer in peers))
         first_indexes = [s.first_index for s in statuses if s and s.head_index > self.status.head_index]
         if min(first_indexes, default=1) > self.status.head_index + 1:
