@@ -39,6 +39,8 @@ def test_addition_needs_a_spare_replica_afterwards(count, ready_count, message):
         (5, 3, [3], ""),
         (3, 2, [2], ""),
         (5, 4, [0, 4], ""),
+        (4, 3, [0, 3], "would cost the quorum"),
+        (5, 3, [0, 3, 4], "would cost the quorum"),
         (5, 4, [0], "would cost the quorum"),
         (3, 3, [0], "would cost the quorum"),
         (3, 2, [0], "would cost the quorum"),

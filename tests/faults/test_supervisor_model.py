@@ -9,6 +9,7 @@ import os
 import pytest
 
 from fleetgrad.config.replica import ReplicaPhase
+from fleetgrad.coordinator.membership import remove_replicas
 from fleetgrad.server.supervisor import reconciler, recovery
 from tests.faults.supervisors.cluster import ModelCluster
 
@@ -86,6 +87,30 @@ def run_lost_site(seed):
     assert not set(lost_names) & set(cluster.list_member_names())
 
 
+def run_overlapping_changes(seed):
+    """Replicas are lost, removed and return during other changes. Every accepted change completes."""
+    cluster = start_cluster(seed)
+    generator = cluster.generator
+    for _ in range(4):
+        active_names = cluster.membership.list_names(ReplicaPhase.ACTIVE)
+        lost_name, other_name = generator.sample(active_names, 2)
+        change_membership(cluster)
+        run_steps(cluster, generator.choice([1, 30, 300]))
+        remaining_names = set(cluster.membership.list_names(ReplicaPhase.ACTIVE)) - {lost_name}
+        if len(remaining_names) >= 2:
+            cluster.kill_replica(lost_name)
+            assert cluster.run_until(lambda names=remaining_names: cluster.are_ready(names))
+            if generator.random() < 0.5:
+                cluster.remove_replicas([lost_name, other_name])
+            for _ in range(100):  # A commit can fail.
+                cluster.remove_replicas([lost_name])
+                cluster.run_step()
+            assert cluster.membership.get_phase(lost_name) is not ReplicaPhase.ACTIVE, "it was refused"
+            if generator.random() < 0.5:
+                cluster.start_replica(lost_name)
+        assert cluster.run_until(cluster.is_converged), "an accepted change did not complete"
+
+
 def run_abandoned_rejoins(seed):
     """An intact member rejoins after crashes, and the others lose their quorum before it has caught up."""
     cluster = start_cluster(seed)
@@ -145,7 +170,8 @@ def run_seeds(run_schedule, seed_count=SEED_COUNT):
 
 @pytest.mark.slow
 @pytest.mark.parametrize(
-    "run_schedule", [run_single_faults, run_lost_site, run_abandoned_rejoins, run_power_losses]
+    "run_schedule",
+    [run_single_faults, run_lost_site, run_overlapping_changes, run_abandoned_rejoins, run_power_losses],
 )
 def test_schedules_lose_no_entry_and_end_with_one_voter_for_each_replica(run_schedule):
     run_seeds(run_schedule)
@@ -159,6 +185,14 @@ def test_late_request_of_a_removed_replica_leaves_no_member():
     assert cluster.run_until(cluster.is_converged)
     cluster.apply_request(("add_learner", ["https://host-0:7406"]))
     assert cluster.run_until(lambda: len(cluster.raft.members) == 2)
+
+
+def test_replica_that_returns_during_its_removal_still_leaves():
+    cluster = start_cluster(0)
+    cluster.membership = remove_replicas(cluster.membership, ["replica-0"], ["replica-1", "replica-2"])
+    for disk in cluster.disks.values():
+        disk.membership = cluster.membership
+    assert cluster.run_until(cluster.is_converged)
 
 
 def test_one_schedule_grows_and_shrinks_the_cluster():

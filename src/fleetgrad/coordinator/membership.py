@@ -4,7 +4,8 @@ A replica is `JOINING`, then `ACTIVE`, then `LEAVING`, then `REMOVED`, and its n
 The record changes before etcd's membership does, and again afterwards. So every voter is in the record, and
 etcd's quorum is never smaller than a majority of the active replicas.
 
-Invariant: a change never leaves a cluster that could lose a replica unable to lose one.
+Invariant: no removal is accepted that leaves a cluster that could lose a replica unable to lose one. The
+command and the supervisors both judge one voter's removal at a time, with `is_removal_safe`.
 """
 
 from collections.abc import Collection
@@ -43,8 +44,10 @@ def count_spare_replicas(ready_count: int, voter_count: int) -> int:
     return ready_count - compute_majority(voter_count)
 
 
-def is_reduction_safe(spare_count: int, remaining_spare_count: int) -> bool:
-    return remaining_spare_count >= max(0, min(1, spare_count))
+def is_removal_safe(ready_count: int, voter_count: int, is_ready: bool) -> bool:
+    """Return whether one of the voters may leave. Those that are not ready leave first."""
+    spare_count = count_spare_replicas(ready_count, voter_count)
+    return count_spare_replicas(ready_count - is_ready, voter_count - 1) >= max(0, min(1, spare_count))
 
 
 def _list_ports(address: ReplicaEndpoints) -> set[int]:
@@ -132,21 +135,21 @@ def remove_replicas(
             known_names = [address.name for address in membership.list_addresses()]
             raise InputError(f"name={name!r} is not one of replicas={known_names}")
     active_names = set(membership.list_names(ReplicaPhase.ACTIVE))
-    if active_names.intersection(names):
-        _check_no_replica_is(membership, ReplicaPhase.JOINING, names)
+    if leaving_names := active_names.intersection(names):
+        if leaving_names.intersection(ready_names):  # A joining replica waits for those that are not ready.
+            _check_no_replica_is(membership, ReplicaPhase.JOINING, names)
         remaining_names = active_names.difference(names)
         if len(remaining_names) < MIN_REPLICA_COUNT:
             raise InputError(f"only replicas={sorted(remaining_names)} would remain; add a replica first")
-        spare_counts = (
-            count_spare_replicas(len(voter_names.intersection(ready_names)), len(voter_names))
-            for voter_names in (active_names, remaining_names)
-        )
-        if not is_reduction_safe(*spare_counts):
-            raise InputError(
-                f"only replicas={sorted(remaining_names.intersection(ready_names))} of "
-                f"{sorted(remaining_names)} would remain ready, so one failure would cost the quorum; "
-                "add or repair a replica first, or remove those that are not ready"
-            )
+        ready_count, voter_count = len(active_names.intersection(ready_names)), len(active_names)
+        for is_ready in sorted(name in ready_names for name in leaving_names):
+            if not is_removal_safe(ready_count, voter_count, is_ready):
+                raise InputError(
+                    f"only replicas={sorted(remaining_names.intersection(ready_names))} of "
+                    f"{sorted(remaining_names)} would remain ready, so one failure would cost the quorum; "
+                    "add or repair a replica first, or remove only those that are not ready"
+                )
+            ready_count, voter_count = ready_count - is_ready, voter_count - 1
     present_names = membership.list_names(ReplicaPhase.JOINING, ReplicaPhase.ACTIVE)
     return _change_phases(membership, {n: ReplicaPhase.LEAVING for n in names if n in present_names}, 0)
 

@@ -16,7 +16,7 @@ from dataclasses import dataclass
 from functools import cached_property
 
 from fleetgrad.config.replica import MAX_REPLICA_COUNT, ReplicaConfig, ReplicaEndpoints, ReplicaPhase
-from fleetgrad.coordinator.membership import count_spare_replicas, is_reduction_safe
+from fleetgrad.coordinator.membership import count_spare_replicas, is_removal_safe
 from fleetgrad.storage.etcd_client import MemberRecord
 
 
@@ -148,6 +148,8 @@ def _check_new_vote(view: MembershipView) -> Wait | None:
         return Wait(f"{config.name} is {config.get_phase(config.name)}")
     if config.get_phase(config.name) is ReplicaPhase.ACTIVE or config.name in voter_names:
         return None
+    if departed_names := sorted(filter(config.has_left, voter_names)):
+        return Wait(f"joining once replicas={departed_names} have left")
     ready_names = {view.owner_names[voter.id] for voter in view.voters if view.is_ready(voter)}
     spare_count = count_spare_replicas(len(ready_names) + 1, len(config.active_names) + 1)
     if spare_count < 1 or not voter_names.issuperset(config.active_names):
@@ -214,13 +216,15 @@ def _decide_departure(view: MembershipView) -> Change | None:
     if change := _evict_learner(view):  # Its promotion may be on its way, and assumes the present count.
         return change
     member = min(departed, key=view.is_ready)
-    spare_count = count_spare_replicas(len(ready_voters), voter_count)
-    remaining_spare_count = count_spare_replicas(len(ready_voters) - view.is_ready(member), voter_count - 1)
+    unready_names = {view.owner_names[voter.id] for voter in view.voters if voter not in ready_voters}
+    unready_names |= set(config.active_names).difference(view.ready_names)
+    # The removal was accepted. If every voter is ready, as after a lost one's return, no wait makes it safer.
+    is_due = not unready_names or is_removal_safe(len(ready_voters), voter_count, view.is_ready(member))
     keeps_majority = voter_count - 1 >= 2 * config.majority_count - 2
-    if keeps_majority and is_reduction_safe(spare_count, remaining_spare_count):
+    if keeps_majority and is_due:
         return Remove(member.id)
-    unready_names = sorted(set(config.active_names).difference(view.ready_names))
-    return Wait(f"{view.owner_names[member.id]} leaves once replicas={unready_names} are ready or removed")
+    name = view.owner_names[member.id]
+    return Wait(f"{name} leaves once replicas={sorted(unready_names)} are ready or removed")
 
 
 def decide_change(view: MembershipView) -> Change | None:
