@@ -96,7 +96,10 @@ class LiveWorker:
             self._shard.send_to_member(member, reply, self._get_fleet_time())
             self._has_new_events.set()
 
-        self._transport.send(member.agent.identity.name, transmission, receive)
+        replica_index = self._transport.register_replica(member.agent.replicas[transmission.replica_index])
+        self._transport.send(
+            member.agent.identity.name, Transmission(replica_index, transmission.datagram), receive
+        )
 
     async def _compute_gradients(self) -> None:
         while True:

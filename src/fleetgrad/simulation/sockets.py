@@ -23,10 +23,21 @@ Receive = Callable[[bytes | Undelivered], None]
 
 
 class SharedTransport:
-    def __init__(self, transports: Sequence[Transport], time_scale: float) -> None:
+    def __init__(
+        self, transports: Sequence[Transport], replicas: Sequence[ReplicaAddress], time_scale: float
+    ) -> None:
+        self._replicas = tuple(replicas)
         self._transports = transports
         self._lifetime_seconds = MAX_ROUND_TRIP_SECONDS / time_scale
         self._receivers: OrderedDict[bytes, tuple[float, Receive]] = OrderedDict()
+
+    def register_replica(self, replica: ReplicaAddress) -> int:
+        """Return the `replica_index` for `send`. Agents learn new addresses, each at its own time."""
+        if replica not in self._replicas:
+            self._replicas += (replica,)
+            for transport in self._transports:
+                transport.set_replicas(self._replicas)
+        return self._replicas.index(replica)
 
     def send(self, agent_name: str, transmission: Transmission, receive: Receive) -> None:
         """Send a request, and call `receive` with each reply to it, or with its failure if that is known."""
@@ -72,11 +83,11 @@ async def open_shared_transport(
         if kind == "http":
             http_transport = HttpTransport(replicas)
             stack.callback(http_transport.close)
-            shared = SharedTransport([http_transport], time_scale)
+            shared = SharedTransport([http_transport], replicas, time_scale)
             stack.callback(loop.create_task(_poll_http_replies(shared, http_transport)).cancel)
         else:
             transports = [UdpTransport(replicas, _SOCKET_BUFFER_BYTES) for _ in range(_UDP_TRANSPORT_COUNT)]
-            shared = SharedTransport(transports, time_scale)
+            shared = SharedTransport(transports, replicas, time_scale)
             for transport in transports:
                 stack.callback(transport.close)
                 # The loop watches the selector, never a socket: libuv crashes on a queued ICMP error.
