@@ -28,13 +28,16 @@ class Heartbeat(msgspec.Struct, frozen=True):
     """Why the process cannot do its work, for `cluster status`."""
 
 
+def send_heartbeat(heartbeat: Heartbeat) -> None:
+    with contextlib.suppress(BlockingIOError):  # the supervisor is paused
+        os.write(int(os.environ[DESCRIPTOR_VARIABLE]), msgspec.msgpack.encode(heartbeat))
+
+
 async def send_heartbeats(create_heartbeat: Callable[[], Heartbeat | None] = Heartbeat) -> NoReturn:
     """`create_heartbeat` returns None while the process makes no progress although its event loop runs."""
-    descriptor = int(os.environ[DESCRIPTOR_VARIABLE])
     while True:
         if heartbeat := create_heartbeat():
-            with contextlib.suppress(BlockingIOError):  # the supervisor is paused
-                os.write(descriptor, msgspec.msgpack.encode(heartbeat))
+            send_heartbeat(heartbeat)
         await asyncio.sleep(_INTERVAL_SECONDS)
 
 

@@ -9,7 +9,7 @@ from fleetgrad.config.replica import ReplicaConfig, load_replica_config
 from fleetgrad.coordinator.keys import open_secrets
 from fleetgrad.server.connections import create_local_etcd_client, create_session
 from fleetgrad.server.follower import ArchiveFollower
-from fleetgrad.server.heartbeat import Heartbeat, send_heartbeats
+from fleetgrad.server.heartbeat import HANG_TIMEOUT_SECONDS, Heartbeat, send_heartbeat, send_heartbeats
 from fleetgrad.server.learner.candidates import CandidateCollector
 from fleetgrad.server.learner.election import TAKEOVER_SECONDS, LearnerElection
 from fleetgrad.server.learner.job import JobLearner
@@ -56,8 +56,12 @@ async def serve_learner(config: ReplicaConfig) -> None:
         urls = [replica.format_url(port) for replica in peers for port in replica.gateway_ports]
         return [*urls, *map(config.format_local_url, config.address.gateway_ports)]
 
-    def create_heartbeat() -> Heartbeat:
-        return Heartbeat(get_step_timeout_seconds(follower.state), worker.describe_failure(follower.state))
+    def create_heartbeat(starts_work: bool = False) -> Heartbeat:
+        is_busy = starts_work or worker.is_busy or learner.is_loading
+        timeout_seconds = get_step_timeout_seconds(follower.state) if is_busy else HANG_TIMEOUT_SECONDS
+        return Heartbeat(timeout_seconds, worker.describe_failure(follower.state))
+
+    worker.on_call = learner.on_load = lambda: send_heartbeat(create_heartbeat(starts_work=True))
 
     def get_priority() -> int:
         if worker.describe_failure(follower.state):

@@ -8,6 +8,7 @@ import math
 import os
 import threading
 import time
+from collections.abc import Callable
 from functools import partial
 
 from fleetgrad.arrays import IntArray
@@ -59,6 +60,9 @@ class JobLearner:
         self._max_cpu_seconds = 0.0
         """Of the longest preparation for this job."""
         self._pool: SimulatorPool
+        self.is_loading = False
+        self.on_load: Callable[[], None] = lambda: None
+        """Runs before `load_or_exit` calls the environment's code, which can keep the GIL."""
 
     def prepare_step(self, context: StepContext) -> None:
         learner, round_seconds = self._load_learner(), get_round_wall_seconds(self._follower.state)
@@ -105,6 +109,8 @@ class JobLearner:
     async def load_or_exit(self, delay_seconds: float = _RESTART_DELAY_SECONDS) -> None:
         """Load the job, or report why not and exit: only a new process imports corrected code."""
         timeout_seconds = max(_MIN_LOAD_TIMEOUT_SECONDS, get_round_wall_seconds(self._follower.state))
+        self.is_loading = True
+        self.on_load()
         try:
             await asyncio.wait_for(asyncio.to_thread(self._load_learner), timeout_seconds)
         except Exception as error:  # an environment's code can raise anything
@@ -113,6 +119,7 @@ class JobLearner:
             write_file_durably(self._problem_path, f"cannot run the job: {cause}".encode())
             await asyncio.sleep(delay_seconds)
             os._exit(0)  # an ordinary exit would join a stuck thread
+        self.is_loading = False
         self._problem_path.unlink(missing_ok=True)
 
     async def follow_updates(self) -> None:

@@ -5,9 +5,10 @@ import contextlib
 import logging
 import sqlite3
 import time
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
+from typing import Any, TypeVar
 
 from fleetgrad.coordinator.commit import Action, PausingLearner, RoundCommit, commit_round, resume_commit
 from fleetgrad.coordinator.early_rows import EarlyRows
@@ -21,6 +22,8 @@ from fleetgrad.learning.interface import GradientBatch, IncrementalLearner, Lear
 from fleetgrad.server.timeline import log_phase
 from fleetgrad.storage.archive import open_replica_archive
 from fleetgrad.storage.history import HistorySource
+
+Result = TypeVar("Result")
 
 logger = logging.getLogger(__name__)
 
@@ -92,10 +95,22 @@ class StepWorker:
         self._incremental_learner = learner if isinstance(learner, IncrementalLearner) else None
         self._early_rows: EarlyRows | None = None
         self._executor = ThreadPoolExecutor(1, "step")
+        self._last_call: Future[Any] | None = None
+        self.on_call: Callable[[], None] = lambda: None
+        """Runs before the thread gets work, which can keep the GIL."""
         self._preparation: asyncio.Future[None] | None = None
         self._preparation_start_time = self.last_preparation_seconds = 0.0
         self._previous_seconds = float("inf")
         self._prepared_key: tuple[int, int, int] | None = None
+
+    @property
+    def is_busy(self) -> bool:
+        return self._last_call is not None and not self._last_call.done()
+
+    def _submit_call(self, function: Callable[..., Result], *arguments: object) -> asyncio.Future[Result]:
+        self.on_call()
+        self._last_call = self._executor.submit(function, *arguments)
+        return asyncio.wrap_future(self._last_call)
 
     @property
     def preparation_seconds(self) -> float:
@@ -122,7 +137,7 @@ class StepWorker:
             self._preparation.result()
         if (key := (state.round_index, state.version, state.job_index)) != self._prepared_key:
             self._prepared_key, self._preparation_start_time = key, time.monotonic()
-            self._preparation = asyncio.wrap_future(self._executor.submit(self._prepare_step))
+            self._preparation = self._submit_call(self._prepare_step)
 
     def _prepare_step(self) -> None:
         self._early_rows = None
@@ -135,7 +150,7 @@ class StepWorker:
 
     async def prepare_rows(self, candidates: list[Candidate]) -> None:
         """Do the per-row work for the open round's `candidates` so far."""
-        await asyncio.wrap_future(self._executor.submit(self._prepare_rows, candidates))
+        await self._submit_call(self._prepare_rows, candidates)
 
     def _prepare_rows(self, candidates: list[Candidate]) -> None:
         self._archive.refresh_state()
@@ -151,7 +166,7 @@ class StepWorker:
 
     async def resume_commit(self, commit: RoundCommit, action_result: object) -> Action | Round | None:
         """Run `commit` to its next action, on the archive's latest state."""
-        return await asyncio.wrap_future(self._executor.submit(self._resume_commit, commit, action_result))
+        return await self._submit_call(self._resume_commit, commit, action_result)
 
     def _resume_commit(self, commit: RoundCommit, action_result: object) -> Action | Round | None:
         self._archive.refresh_state()
