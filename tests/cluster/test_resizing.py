@@ -90,6 +90,20 @@ def test_commands_grow_and_shrink_a_cluster_without_restarting_a_process_or_chan
             run_command(directory, "down")
 
 
+def test_interrupted_addition_keeps_its_replica_and_is_not_done_twice(tmp_path):
+    directory = tmp_path / "cluster"
+    with LocalCluster(directory, JOB) as cluster:
+        try:
+            with pytest.raises(subprocess.CalledProcessError):
+                run_command(directory, "add", "--timeout-seconds", "0")
+            wait_until_active(cluster, D)
+            assert run_command(directory, "add")["name"] == D
+            assert list_voter_names(cluster, A) == [A, B, C, D]
+            assert membership.add_replica(cluster.layout).name == E
+        finally:
+            run_command(directory, "down")
+
+
 def test_lost_site_is_replaced_and_the_survivors_keep_their_files(tmp_path):
     with LocalCluster(tmp_path / "cluster", JOB, replica_count=5) as cluster:
         files = {cluster.config_paths[n]: cluster.config_paths[n].read_text() for n in (A, B, C)}

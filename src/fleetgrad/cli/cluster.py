@@ -266,13 +266,20 @@ def add_replica_to_cluster(
         ReplicaPhase.JOINING,
         f"copy {config_path.parent} to {address.host}, and start it there",
     )
-    if is_loopback_host(address.host):
-        launcher.start_cluster(layout, timeout_seconds, [address.name])
-        membership.wait_for_phase(layout, [address.name], ReplicaPhase.ACTIVE, timeout_seconds)
-        phase, next_step = ReplicaPhase.ACTIVE, ""
-    result = {"name": address.name, "phase": phase.value, "config": str(config_path), "next_step": next_step}
-    AdminClient(directory).confirm_log()
-    print_result(result | _describe_cluster(layout), as_json)
+    with membership.track_addition(layout, address.name):
+        if is_loopback_host(address.host):
+            launcher.start_cluster(layout, timeout_seconds, [address.name])
+            membership.wait_for_phase(layout, [address.name], ReplicaPhase.ACTIVE, timeout_seconds)
+            phase, next_step = ReplicaPhase.ACTIVE, ""
+        result = {
+            "name": address.name,
+            "phase": phase.value,
+            "config": str(config_path),
+            "next_step": next_step,
+        }
+        # The replica is added even if the confirmation fails, and the operator needs its directory.
+        print_result(result | _describe_cluster(layout), as_json)
+        AdminClient(directory).confirm_log()
 
 
 @application.command("remove")

@@ -305,6 +305,10 @@ class ClusterLayout(msgspec.Struct, frozen=True):
     def endpoints_path(self) -> Path:
         return self.directory / "endpoints.json"
 
+    @property
+    def pending_addition_path(self) -> Path:
+        return self.directory / "pending-addition"
+
     def get_replica_config_path(self, name: str) -> Path:
         return self.directory / name / "replica.toml"
 

@@ -190,7 +190,7 @@ def start_cluster(
 ) -> list[ReplicaReport]:
     """Start the replicas that are not running, and wait until all serve. On an error, stop them again.
 
-    With `names`, only those are started and awaited.
+    With `names`, only those are started and awaited, and they keep running: the cluster expects them.
     A copy of a cluster has the same ports and certificates, so an answer alone does not identify a replica.
     """
     with lock_directory(layout.directory):
@@ -208,6 +208,7 @@ def start_cluster(
                 if configs[path].address.supervisor_port not in ports:
                     raise _create_port_error(configs[path])
         except BaseException:
-            stop_supervisors([psutil.Process(s.pid) for s in supervisors.values() if s.poll() is None])
+            if not names:
+                stop_supervisors([psutil.Process(s.pid) for s in supervisors.values() if s.poll() is None])
             raise
     return reports

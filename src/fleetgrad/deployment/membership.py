@@ -7,6 +7,7 @@ repeated.
 import contextlib
 import itertools
 import time
+from collections.abc import Iterator
 
 import msgspec
 
@@ -75,7 +76,11 @@ def _write_directory(layout: ClusterLayout, membership: Membership) -> None:
 
 
 def _plan_address(
-    membership: Membership, host: str | None, base_port: int | None, gateway_worker_count: int | None
+    membership: Membership,
+    host: str | None,
+    base_port: int | None,
+    gateway_worker_count: int | None,
+    pending_name: str,
 ) -> ReplicaEndpoints:
     addresses = membership.list_addresses()
     is_local = all(is_loopback_host(address.host) for address in addresses)
@@ -86,9 +91,11 @@ def _plan_address(
         raise InputError(
             f"host={host} and host={addresses[0].host} must both be loopback addresses, or neither"
         )
-    for address in addresses:
+    for address in reversed(addresses):
         is_requested = address.host == host and base_port in (None, address.agent_udp_port)
-        if is_requested and membership.get_phase(address.name) is ReplicaPhase.JOINING:
+        phase = membership.get_phase(address.name)
+        is_pending = address.name == pending_name and phase is ReplicaPhase.ACTIVE
+        if is_requested and (is_pending or phase is ReplicaPhase.JOINING):
             return address
     name = choose_next_name(membership)
     worker_count = len(addresses[0].gateway_ports) if gateway_worker_count is None else gateway_worker_count
@@ -110,15 +117,26 @@ def add_replica(
 ) -> ReplicaEndpoints:
     """Record a new replica and write its directory. It gets its vote once it has started and caught up.
 
-    If a replica is still joining at `host`, only its files are written. The default `host` is loopback.
+    If a replica at `host` is still joining, or its `track_addition` was interrupted, only its files are
+    written. The default `host` is loopback.
     """
     with lock_directory(layout.directory):
         check_authorities(layout)
         _load_template(layout)
-        address = _plan_address(fetch_membership(layout), host, base_port, gateway_worker_count)
+        path = layout.pending_addition_path
+        pending_name = path.read_text() if path.exists() else ""
+        address = _plan_address(fetch_membership(layout), host, base_port, gateway_worker_count, pending_name)
         request = api.ChangeMembership(added_address=address)
         _write_directory(layout, AdminClient(layout.directory).send_as_replica(request, Membership))
     return address
+
+
+@contextlib.contextmanager
+def track_addition(layout: ClusterLayout, name: str) -> Iterator[None]:
+    """Until the context ends without an error, `add_replica` returns `name` again, even once it is active."""
+    write_file_durably(layout.pending_addition_path, name.encode())
+    yield
+    layout.pending_addition_path.unlink(missing_ok=True)
 
 
 def wait_for_phase(
