@@ -1,5 +1,6 @@
 """The internal API of a replica's archiver."""
 
+import asyncio
 import enum
 import math
 from pathlib import Path
@@ -117,11 +118,16 @@ class ArchiverClient:
         readiness = await fetch_document(self._session, url, KeyReadiness, timeout_seconds)
         return readiness or KeyReadiness.UNREACHABLE
 
-    async def fetch_entries(self, first_index: int) -> list[bytes] | None:
-        """Return one batch of consecutive entries from `first_index` on."""
+    async def fetch_entries(
+        self, first_index: int, timeout_seconds: float | None = None
+    ) -> list[bytes] | None:
+        """Return one batch of consecutive entries from `first_index` on. By default, only a stall ends it."""
         url = f"{self.url}{ENTRIES_PATH}/{first_index}"
         try:
-            async with self._session.get(url, timeout=DOWNLOAD_TIMEOUT, raise_for_status=True) as response:
+            async with (
+                asyncio.timeout(timeout_seconds),
+                self._session.get(url, timeout=DOWNLOAD_TIMEOUT, raise_for_status=True) as response,
+            ):
                 return msgspec.msgpack.decode(await response.read(), type=list[bytes])
         except (aiohttp.ClientError, OSError, msgspec.DecodeError):
             return None
