@@ -33,3 +33,22 @@ A revocation therefore scans without checksums first, and verifies in a second p
 | **One share for each spelling** | Chosen. The typed spelling is committed first, and then each that a search finds. The first entry makes enrolments refuse a new spelling, so none can come between |
 
 The table's label hashes have the case-folded label in their high 32 bits, so one pass finds all spellings. The cost is that other spellings stop only once the search reaches them.
+
+## Measurements
+
+1,200,000 devices, with three replicas and the commands on three cores of a busy machine. Seconds from the command's start, which include about 0.4 s of Python's start on idle cores. One run each, unless a range is given.
+
+| Situation | Command | First commit | End |
+|---|---|---|---|
+| Idle | Lower share of the last 199 devices' label | 0.5 | 0.7 |
+| 16 readers of the audit | `rollout set`, six times | 0.7 to 1.4 | 0.9 to 1.6 |
+| The same | Stop by label; revocation of 6,000 by label | 1.1; 1.2 | 1.4; 2.6 |
+| After a kill, without table or key index | Lower share of that label | 1.1 | 3.5 |
+| The same | Four stops by label at once | 3.6 to 3.9 | 6.1 to 6.6 |
+| The same | Revocation by name | 1.8 | 1.9 |
+| The same | Revocation by label: 6,000 spread devices; one device that was enrolled last | 2.3; 4.6 | 12.3; 6.5 |
+
+**Misses.** Three cases exceed 2 s, while three rebuilds saturate the cores. The four stops probably share the cores during Python's start, which was not measured apart.
+Without the table, a revocation by label must scan up to its first match, so its delay grows with the fleet. No run had the full size.
+
+**Wrong guess.** The counts at the end of `rollout set` first ran with the ordinary reads. Beside 16 readers, that command ended after 15.7 s, and in that one run it committed after 3.6 s, for an unknown reason. The counts now use the lookups' threads.
