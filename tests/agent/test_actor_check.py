@@ -60,6 +60,17 @@ def test_runtime_keeps_the_verdict_in_its_state_directory(tmp_path):
     assert decisions == [20, 7, 0]
 
 
+def test_harmful_policy_is_refused_although_each_episode_starts_without_permission(tmp_path):
+    decisions = []
+    for alternatives in create_returns(-10, -30, 90):
+        actor = Actor(BASIS, 4)
+        actor.source.state_directory = tmp_path
+        assert actor.select_action(replace(POLICY, may_act=False), OBSERVATION) is None
+        actor.record_reward(-1.0)
+        decisions += run_episodes(actor, [alternatives])
+    assert sum(decisions[70:]) <= 1
+
+
 def test_restart_after_every_episode_changes_no_decision(tmp_path):
     returns, decisions = [*create_returns(-10, -7, 20), *create_returns(-10, -30, 50)], []
     for alternatives in returns:

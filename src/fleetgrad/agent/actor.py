@@ -161,7 +161,7 @@ class Actor:
         activities = self._activities - {DeviceActivity.FAULTY}  # missing observations must not end the check
         if self._activities == {DeviceActivity.OFF}:
             self._check.record_reference(self._rewards)
-        elif activities and DeviceActivity.OFF not in activities:
+        elif activities - {DeviceActivity.OFF}:  # steps without permission run the fallback in both arms
             was_refused = self._check.is_refused
             self._check.record_episode(self._rewards)
             if self._check.is_refused != was_refused:
