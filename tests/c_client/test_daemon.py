@@ -336,3 +336,13 @@ def test_fetch_of_an_unchanged_version_does_not_rewrite_the_policy(device):
     status = (device.state_directory / "policy").stat()
     fetch_policy(device)
     assert (device.state_directory / "policy").stat().st_mtime_ns == status.st_mtime_ns
+
+
+@pytest.mark.slow
+def test_blocked_write_ends_the_permission(device):
+    device.wait_for_daemon_exit()
+    os.mkfifo(device.state_directory / "session.new")  # opening it blocks
+    start_time = time.monotonic()
+    device.start_command("daemon")
+    device.serve_until(lambda: not has_permission_file(device))
+    assert time.monotonic() - start_time >= 30

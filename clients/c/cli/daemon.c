@@ -3,6 +3,7 @@
 #include "service.h"
 #include "system.h"
 #include "transport.h"
+#include "watchdog.h"
 
 #include <stdlib.h>
 #include <string.h>
@@ -59,11 +60,14 @@ static void send_due_requests(void) {
          fg_client_handle_timer(&service.client, now, &transmission);) {
         if (transmission.operation != FG_OPERATION_CERTIFICATE)
             record_request(&service);
-        if (save_service_state(&service) || transmission.operation != FG_OPERATION_SUBMISSION)
+        if (save_service_state(&service) || transmission.operation != FG_OPERATION_SUBMISSION) {
+            disarm_watchdog(); /* It resolves the host. */
             send_transmission(&transport, get_replicas(&transmission), &transmission);
-        else
+            arm_watchdog();
+        } else {
             fail_command(&service, service.submit.connection, UNSAVED_SUBMISSION_ERROR,
                          service.store.directory);
+        }
     }
 }
 
@@ -115,7 +119,9 @@ static void wait_for_event(int64_t deadline) {
     for (size_t index = 0; index < MAX_CONNECTION_COUNT; index++)
         descriptors[count++] = get_channel_events(&service.connections[index].channel);
     int64_t timer = fg_client_get_timer(&service.client);
+    disarm_watchdog();
     poll(descriptors, count, compute_poll_timeout(timer < deadline ? timer : deadline));
+    arm_watchdog();
 }
 
 /* Returns true if a command is connected. */
@@ -198,6 +204,8 @@ static void init_daemon(const provisioning *device, bool is_persistent) {
         service.connections[index].channel.descriptor = -1;
     set_diagnostic_handler(forward_diagnostic);
     defer_termination_signals();
+    start_watchdog(device);
+    arm_watchdog();
 }
 
 void run_on_demand_daemon(const provisioning *device, const char *state_directory, int descriptor) {
@@ -216,6 +224,7 @@ void run_persistent_daemon(const provisioning *device, const char *state_directo
         if (is_first)
             report_warning("waiting for state_directory=%s, which another process uses", state_directory);
         poll(NULL, 0, LOCK_RETRY_MILLISECONDS);
+        arm_watchdog();
         if (get_pending_signal())
             return;
     }

@@ -58,6 +58,12 @@ static char *create_runtime_prefix(const provisioning *device) {
     return prefix;
 }
 
+char *create_permission_target_path(const provisioning *device) {
+    char *prefix = create_runtime_prefix(device), *path = prefix ? join_strings(prefix, TARGET_SUFFIX) : NULL;
+    free(prefix);
+    return path;
+}
+
 static bool delete_file(const char *path) {
     struct stat status;
     if (lstat(path, &status) != 0 && errno == ENOENT)

@@ -14,6 +14,9 @@ typedef struct {
 /* Deletes a permission of another boot or provisioning file. */
 void open_permission_file(permission_file *file, const char *state_directory, const provisioning *device);
 
+/* Returns the path in the runtime directory, or NULL if that is unusable. The caller frees it. */
+char *create_permission_target_path(const provisioning *device);
+
 bool has_permission_file(const permission_file *file);
 
 /* A failure of these two is only a warning. The second returns false if the permission may remain. */

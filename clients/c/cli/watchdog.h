@@ -1,0 +1,15 @@
+/* Ends the permission while the daemon is blocked on its disk, because it can then receive no stop. */
+#ifndef FLEETGRAD_WATCHDOG_H
+#define FLEETGRAD_WATCHDOG_H
+
+#include "provisioning.h"
+
+/* Starts a thread that deletes the target of the permission file once the watchdog has been armed for 30 s. */
+void start_watchdog(const provisioning *device);
+
+void arm_watchdog(void);
+
+/* Call it before waiting for the network. An offline device keeps its permission. */
+void disarm_watchdog(void);
+
+#endif
