@@ -298,3 +298,20 @@ def test_failed_starts_use_none_of_the_byte_budget(tmp_path, monkeypatch):
         with pytest.raises(RuntimeError, match="new thread"), runtime:
             pass
         assert runtime.get_metered_bytes() == 0
+
+
+def test_blocked_disk_blocks_neither_the_start_nor_the_exit(tmp_path, monkeypatch):
+    is_released = threading.Event()
+    monkeypatch.setattr("fleetgrad.agent.store.write_private_file", lambda *_: is_released.wait(30))
+    monkeypatch.setattr("fleetgrad.agent.store._MAX_WRITE_SECONDS", 0.2)
+    monkeypatch.setattr("fleetgrad.agent.runtime._FIRST_POLL_TIMEOUT_SECONDS", 0.1, raising=False)
+    identity, start_time = create_identity(World(SMALL_SPEC), 9), time.monotonic()
+    with AgentRuntime(identity, tmp_path / "state", BlockBasis(SMALL_SPEC)) as runtime:
+        assert runtime.policy is None
+    assert time.monotonic() - start_time < 20
+    with pytest.raises(FleetgradError, match="in use"):
+        AgentRuntime(identity, tmp_path / "state", BlockBasis(SMALL_SPEC))
+    is_released.set()
+    runtime._thread.join()
+    with AgentRuntime(identity, tmp_path / "state", BlockBasis(SMALL_SPEC)):
+        pass

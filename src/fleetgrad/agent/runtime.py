@@ -3,7 +3,6 @@
 import contextlib
 import fcntl
 import os
-import queue
 import threading
 import time
 from collections.abc import Iterator
@@ -37,6 +36,7 @@ _EncodedGradient = tuple[GradientRequest, dict[int, bytes]]
 
 _TRANSPORTS: dict[str, type[UdpTransport | HttpTransport]] = {"udp": UdpTransport, "http": HttpTransport}
 _STOP_CHECK_INTERVAL_SECONDS = 0.5
+_FIRST_POLL_TIMEOUT_SECONDS = 10.0
 _ERROR_BACKOFF_SECONDS = 1.0
 _SOURCE_MARGIN_SECONDS = 1.0
 _MAX_CALLBACK_WAIT_SECONDS = 10.0
@@ -127,35 +127,33 @@ class AgentRuntime:
     def __enter__(self) -> Self:
         if self._is_stopping.is_set():
             raise FleetgradError("this AgentRuntime has exited and cannot be entered again; create a new one")
-        first_poll_result = queue.SimpleQueue[list[Transmission]]()
-        transmissions = []
+        has_polled = threading.Event()
         try:
-            self._start_threads(first_poll_result)  # before the poll, which reserves part of `byte_budget`
-            with self._log_failure():
-                transmissions = self._poll_agent()  # resumes a saved lease before the caller reads `policy`
+            self._start_threads(has_polled)  # before the poll, which reserves part of `byte_budget`
         except BaseException:
             self._is_stopping.set()
             self._resources.close()
             raise
-        finally:
-            first_poll_result.put(transmissions)
+        try:
+            has_polled.wait(_FIRST_POLL_TIMEOUT_SECONDS)  # it resumes a saved lease, unless the disk blocks
+        except BaseException:
+            self.__exit__()
+            raise
         return self
 
-    def _start_threads(self, first_poll_result: queue.SimpleQueue[list[Transmission]]) -> None:
+    def _start_threads(self, has_polled: threading.Event) -> None:
         for worker in self._workers:
             worker.start_thread()  # the process may be at its task limit by the first callback
         self._transport.start_threads()
         name = f"agent {self._agent.identity.name}"
-        self._thread = threading.Thread(
-            target=self._run_agent, args=[first_poll_result], name=name, daemon=True
-        )
+        self._thread = threading.Thread(target=self._run_agent, args=[has_polled], name=name, daemon=True)
         self._thread.start()
 
     def __exit__(self, *exception: object) -> None:
-        with self._resources:
-            self._is_stopping.set()
-            self._thread.join()
-            self._agent.save_state(_read_clock())
+        """If a write blocks, the agent's thread keeps the state directory locked until the write ends."""
+        self._is_stopping.set()
+        while self._thread.is_alive() and not self._store.has_timed_out:
+            self._thread.join(_STOP_CHECK_INTERVAL_SECONDS)
 
     @property
     def policy(self) -> Policy | None:
@@ -204,14 +202,21 @@ class AgentRuntime:
         self._is_online = any(route.is_routable() for route in self._transport.routes)
         return self._agent.poll(_read_clock(), self._is_online)
 
-    def _run_agent(self, first_poll_result: queue.SimpleQueue[list[Transmission]]) -> None:
-        first_transmissions = first_poll_result.get()
-        while not self._is_stopping.is_set():
-            self._store.clear_timeout()
+    def _run_agent(self, has_polled: threading.Event) -> None:
+        with self._resources:
             with self._log_failure():
-                while first_transmissions:
-                    self._transport.send_request(first_transmissions.pop(0))
-                self._run_iteration()
+                try:
+                    transmissions = self._poll_agent()
+                finally:
+                    has_polled.set()
+                for transmission in transmissions:
+                    self._transport.send_request(transmission)
+            while not self._is_stopping.is_set():
+                self._store.clear_timeout()
+                with self._log_failure():
+                    self._run_iteration()
+            with self._log_failure():
+                self._agent.save_state(_read_clock())
 
     @contextlib.contextmanager
     def _log_failure(self) -> Iterator[None]:

@@ -60,7 +60,8 @@ class FileStore:
 
     def __init__(self, directory: Path) -> None:
         with contextlib.suppress(OSError):  # each write reports it
-            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            if not directory.is_dir():  # on a frozen file system, `mkdir` blocks even if it exists
+                directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._directory = directory
 
     def write(self, name: str, document: Document) -> None:
