@@ -111,3 +111,21 @@ def test_full_budget_holds_if_the_clock_steps_forward_at_each_restart(loss, dela
         offset += 2 * HOUR
         run_sessions(device, 1, 10, 10)
     assert device.compute_max_hourly_bytes() <= 30_000
+
+
+def test_long_rounds_do_not_confirm_a_step_of_the_wall_clock():
+    world, offset = World(round_seconds=3 * HOUR), 0
+    world.change_blocks(100)
+    device = Controller(world, get_unix_time=lambda: world.now + offset, byte_budget=10_000)
+    for _ in range(6):
+        run_sessions(device, 1, 60, 70)
+        offset += 2 * HOUR
+    assert 5000 < device.compute_max_hourly_bytes() <= 10_000
+
+
+def test_long_rounds_confirm_a_downtime_within_one_round():
+    world = World(round_seconds=12 * HOUR)
+    world.change_blocks(100)
+    device = Controller(world, get_unix_time=lambda: world.now, byte_budget=10_000)
+    run_sessions(device, 5, 60, 2 * HOUR)
+    assert device.compute_max_hourly_bytes() <= 10_000 < device.sum_bytes() / 2

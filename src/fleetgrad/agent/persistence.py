@@ -36,6 +36,8 @@ from fleetgrad.protocol.messages import MAX_PARTS_PER_REQUEST, DeviceSettings, S
 
 _MAX_BLOCKS_SINCE_CHECKPOINT = 12
 _WRITE_RETRY_SECONDS = 5.0
+_MAX_MARGIN_SECONDS = 30.0
+"""By how much the wall clock may exceed the time of the rounds, which close slightly late."""
 
 logger = get_logger(__name__)
 
@@ -84,7 +86,7 @@ class Persistence:
         self._is_revocation_saved = False
         self._session_lease_id: str | None = None
         self._last_reply: Document | None = None
-        """Its `round_index`, and the `unix_time` of its arrival."""
+        """Its position in the rounds, and the `unix_time` of its arrival."""
         self._last_reply_time = -math.inf
         """On the clock of `aged_meter`, which includes the unconfirmed downtime."""
         self.retry_time = math.inf
@@ -229,15 +231,19 @@ class Persistence:
     def record_schedule(self, schedule: Schedule, round_trip_seconds: float, now: float) -> None:
         """Age the byte meter by the downtime, unless it and the uptime exceed the time of the rounds."""
         previous, reply_age, meter = self._last_reply, now - self._last_reply_time, self._channel.meter
-        self._last_reply = {"round_index": schedule.round_index, "unix_time": self._get_unix_time()}
+        self._last_reply = {
+            "round_index": schedule.round_index,
+            "round_milliseconds": schedule.round_milliseconds,
+            "remaining_milliseconds": schedule.remaining_milliseconds,
+            "unix_time": self._get_unix_time(),
+        }
         self._last_reply_time = now
         if meter.aged_meter is None:
             return
         is_confirmed = False
         if previous:
-            round_count = schedule.round_index + 1 - previous["round_index"]
-            max_seconds = round_count * schedule.round_milliseconds / 1000
-            is_confirmed = reply_age <= max_seconds + round_trip_seconds
+            margin_seconds = round_trip_seconds + min(schedule.round_milliseconds / 1000, _MAX_MARGIN_SECONDS)
+            is_confirmed = reply_age <= _measure_elapsed_seconds(previous, schedule) + margin_seconds
         meter.resolve_downtime(is_confirmed)
         self.save_session(now)
 
@@ -379,6 +385,14 @@ class Persistence:
             reference.coefficients.add_deltas(deltas),
             settings=_decode_settings(document),
         )
+
+
+def _measure_elapsed_seconds(previous: Document, schedule: Schedule) -> float:
+    """Return the time that the rounds prove since the reply `previous`. Up to 0.8.0 it had only its index."""
+    round_milliseconds = min(schedule.round_milliseconds, previous.get("round_milliseconds", math.inf))
+    milliseconds = (schedule.round_index - previous["round_index"]) * round_milliseconds
+    milliseconds += previous.get("remaining_milliseconds", 0) - schedule.remaining_milliseconds
+    return float(milliseconds) / 1000
 
 
 def _decode_settings(document: Document) -> DeviceSettings | None:
