@@ -199,3 +199,14 @@ def test_stable_device_polls_while_its_budget_stalls_the_newest_version():
     assert device.acting_digest == get_digest(world, 2) and max(np.diff([*send_times, world.now])) <= 200
     world.set_share(0.0)
     wait_for_digest(device, None, 300)
+
+
+@pytest.mark.parametrize("delay_seconds", [20, 60, 200, 600])
+@pytest.mark.parametrize("seed", range(3))
+def test_replaced_key_ends_the_lease_within_the_limit_of_a_stop(delay_seconds, seed):
+    world = create_world(60, 30)
+    device = create_device(world, "device", delay_seconds, 0.0, 0.0, seed)
+    world.run_for(2 * HOUR + 70 * seed)
+    assert device.acting_digest
+    world.replace_key()
+    wait_for_digest(device, None, 300 + 2 * delay_seconds)

@@ -127,6 +127,23 @@ def test_machine_follows_whatever_the_old_key_has_told_it(machine, gateway, forg
     assert any(contact.trusts_root for contact in gateway.contacts)
 
 
+@pytest.mark.parametrize("delay_seconds", [20, 60, 200])
+def test_replaced_key_ends_the_lease_within_the_limit_of_a_stop(machine, gateway, delay_seconds):
+    replacement_time, requests, replies = 1800, [], []
+    for now in range(0, replacement_time + 301 + 2 * delay_seconds, 5):
+        if now == replacement_time:
+            assert machine.lease_seconds
+            gateway.world.replace_key()
+        requests += [(now + delay_seconds, data) for data in machine.handle_event(now, "timer").values()]
+        while requests and requests[0][0] <= now:
+            replies += [(now + delay_seconds, data) for data in gateway.exchange_datagram(requests.pop(0)[1])]
+        while replies and replies[0][0] <= now:
+            machine.receive_datagram(now, replies.pop(0)[1])
+        if now > replacement_time and not machine.lease_seconds:
+            return
+    pytest.fail("the lease outlasts 300 s and a round trip")
+
+
 def test_poll_grants_nothing_to_the_weights_of_the_old_key(machine, gateway):
     gateway.forger = create_forger(gateway.world, "weights")
     assert run_machine(machine, gateway, lambda: machine.lease_seconds, 10)

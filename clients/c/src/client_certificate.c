@@ -4,6 +4,8 @@
 
 enum {
     CHECK_INTERVAL_MILLISECONDS = 3600000,
+    /* On a slower link, a silence shows a replaced key too late for a stop. */
+    SLOW_ROUND_TRIP_MILLISECONDS = 60000,
     /* The cluster ignores a replaced key. A shorter silence is more often one lost datagram or replica. */
     MIN_SILENCE_MILLISECONDS = 3000,
     MAX_SILENT_INTERVAL_MILLISECONDS = 240000,
@@ -13,6 +15,12 @@ enum {
 static uint64_t get_generation(const fg_client *client) {
     uint64_t generation = client->state.certificate.generation;
     return generation ? generation : client->config.key_generation;
+}
+
+static int64_t get_check_interval(const fg_client *client) {
+    int64_t round_trip = client->round_trip_milliseconds;
+    return round_trip > SLOW_ROUND_TRIP_MILLISECONDS ? (STOP_MILLISECONDS + round_trip / 2) / 2
+                                                     : CHECK_INTERVAL_MILLISECONDS;
 }
 
 void fg_init_keys(fg_client *client) {
@@ -32,8 +40,11 @@ void fg_record_sealed_request(fg_client *client, int64_t now) {
         client->silence_backoff_milliseconds = MIN_SILENCE_MILLISECONDS + 3 * client->round_trip_milliseconds;
         client->silence_time = now + client->silence_backoff_milliseconds;
     }
-    if (client->key_check_time != INT64_MAX)
+    if (client->key_check_time != INT64_MAX) {
+        if (now + get_check_interval(client) < client->key_check_time)
+            client->key_check_time = now + get_check_interval(client);
         return;
+    }
     /* Random values need no saved state. An address list may be forged, so even a short run checks then. */
     uint32_t values[2];
     fg_draw_random_bytes(client, values, sizeof values);
@@ -60,7 +71,7 @@ void fg_send_certificate_request(fg_client *client, int64_t now, fg_transmission
     transmission->replica_index = (number / 2 + number % 2 * (count / 2)) % count;
     transmission->address_index = number / 2 / count;
     transmission->is_retry = client->silence_time <= now;
-    client->key_check_time = now + CHECK_INTERVAL_MILLISECONDS;
+    client->key_check_time = now + get_check_interval(client);
     if (client->silence_time <= now) {
         client->silence_time = now + client->silence_backoff_milliseconds;
         if (client->silence_backoff_milliseconds < MAX_SILENT_INTERVAL_MILLISECONDS / 2)

@@ -5,6 +5,10 @@
 #include "fleetgrad_client.h"
 #include "internal.h"
 
+enum {
+    STOP_MILLISECONDS = 300000 /* A stop must arrive within this time and a round trip. */
+};
+
 /* client_certificate.c */
 
 /* Derives the session keys of `state.certificate`, or discards it unless it is valid and newer. */

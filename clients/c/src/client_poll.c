@@ -3,7 +3,6 @@
 #include "client_internal.h"
 
 enum {
-    STOP_MILLISECONDS = 300000,
     MAX_INTERVAL_MILLISECONDS = 200000, /* It leaves 100 s for the retries. */
     MIN_INTERVAL_MILLISECONDS = 100000, /* On a link so slow that the next poll is the only retry. */
     TIMEOUT_MARGIN_MILLISECONDS = 1500,

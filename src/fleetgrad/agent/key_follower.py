@@ -12,12 +12,16 @@ import random
 from dataclasses import replace
 
 from fleetgrad.agent.identity import Identity
+from fleetgrad.agent.link import Link
 from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.store import StateStore
 from fleetgrad.protocol.certificates import encode_certificate_request
 from fleetgrad.protocol.envelope import NONCE_SIZE
 
 _CHECK_INTERVAL_SECONDS = 3600.0
+_SLOW_ROUND_TRIP_SECONDS, _STOP_SECONDS = 60.0, 300.0
+"""On a slower link, a silence shows a replaced key too late for a stop. The device then asks twice within
+`_STOP_SECONDS` and the one-way delay."""
 _SILENT_TIMEOUT_COUNT = 2
 """The cluster ignores a replaced key. One timeout is more often a lost datagram, or one failed replica."""
 _MAX_SILENT_INTERVAL_SECONDS = 240.0
@@ -39,6 +43,7 @@ class KeyFollower:
         self._unsaved_stores: list[StateStore] = []
         self._certificate = b""
         self._max_silent_seconds = max(_MAX_SILENT_INTERVAL_SECONDS, min_seconds)
+        self._min_seconds, self._check_interval_seconds = min_seconds, _CHECK_INTERVAL_SECONDS
         self._check_time = self._silence_time = math.inf
         self._resume_time = -math.inf
         self._retry_seconds = 0.0
@@ -57,11 +62,17 @@ class KeyFollower:
     def next_send_time(self) -> float:
         return max(min(self._check_time, self._silence_time), self._resume_time)
 
-    def record_request(self, timeout_seconds: float, now: float) -> None:
+    def record_request(self, link: Link, now: float) -> None:
         """Call it for each sealed request."""
-        if self.identity.root and self._silence_time == math.inf:
-            self._silence_time = now + _SILENT_TIMEOUT_COUNT * timeout_seconds
-            self._retry_seconds = timeout_seconds
+        if not self.identity.root:
+            return
+        if self._silence_time == math.inf:
+            self._silence_time = now + _SILENT_TIMEOUT_COUNT * link.timeout_seconds
+            self._retry_seconds = link.timeout_seconds
+        round_trip_seconds, seconds = link.round_trip_seconds or 0.0, _CHECK_INTERVAL_SECONDS
+        if round_trip_seconds > _SLOW_ROUND_TRIP_SECONDS:
+            seconds = min(max((_STOP_SECONDS + round_trip_seconds / 2) / 2, self._min_seconds), seconds)
+        self._check_interval_seconds, self._check_time = seconds, min(self._check_time, now + seconds)
 
     def record_reply(self) -> None:
         """Call it for each authentic reply."""
@@ -72,7 +83,7 @@ class KeyFollower:
 
     def create_request(self, now: float) -> tuple[bytes, int]:
         """Return the datagram, and the argument of `AddressBook.choose_certificate_index`."""
-        self._check_time, self._request_count = now + _CHECK_INTERVAL_SECONDS, self._request_count + 1
+        self._check_time, self._request_count = now + self._check_interval_seconds, self._request_count + 1
         if self._silence_time <= now:
             self._silence_time = now + self._retry_seconds
             self._retry_seconds = max(

@@ -252,7 +252,7 @@ class Sender:
         if transmission is not None:
             self._submission_bytes += submission_bytes
             self.transmissions.append(transmission)
-            self._keys.record_request(self._channel.link.timeout_seconds, now)
+            self._keys.record_request(self._channel.link, now)
             self._poller.record_request(request, transmission.replica_index, now)
             self._listener.record_request(self._identity.name, request, now)
         return transmission is not None
