@@ -66,6 +66,13 @@ def test_tariff_may_change_at_any_minute(read_file, minute):
     np.testing.assert_allclose(prices[[1, 7], 0], [0.1 + 0.005 * minute, 0.4 - 0.005 * minute])
 
 
+def test_uncovered_time_of_a_weekly_tariff_is_named(read_file):
+    """user-14 (0.8.0)."""
+    text = "days,start,end,price\nMon-Fri,07:00,19:00,0.2\nMon-Fri,19:00,07:00,0.1\nSat-Sun,00:00,24:00,0.1\n"
+    with pytest.raises(InputError, match="begins after Monday 00:00"):
+        read_file("tariff_file", text)
+
+
 def test_daily_tariff_repeats_and_averages_within_the_hour(read_file):
     prices = read_file("tariff_file", "start,price\n21:00,0.1\n15:30,0.3\n").prices
     expected = np.array([0.1] * 15 + [0.2] + [0.3] * 5 + [0.1] * 3)

@@ -96,6 +96,18 @@ def test_version_of_a_job_update_is_as_old_as_its_weights(cluster, promoted_vers
     assert get_digest(cluster, cluster.archive.state.stable_policy.version) == get_digest(cluster, 2)
 
 
+def test_stable_policy_has_the_origin_of_a_rollback_to_a_repetition(cluster):
+    """firmware-1 (0.8.0)."""
+    cluster.run_command("rollout", "promote", 2)
+    first_stable_version = cluster.archive.state.stable_policy.version
+    train_version(cluster)
+    train_version(cluster)
+    cluster.run_command("rollout", "promote", cluster.archive.state.version)
+    cluster.run_command("training", "rollback", first_stable_version)
+    cluster.run_command("training", "rollback", 6)
+    assert get_digest(cluster, cluster.archive.state.stable_policy.version) == get_digest(cluster, 2)
+
+
 def test_delayed_rollback_does_not_replace_a_later_promotion(cluster):
     """leads-4 (0.8.0)."""
     old_request = cluster.interrupt_command("training", "rollback", 2, is_committed=False)

@@ -70,6 +70,10 @@ def _run_command(command: str) -> None:
         if _BLAS_COMMANDS & {command, " ".join(sys.argv[1:3])}:
             preload_blas()
         application = importlib.import_module(f"fleetgrad.cli.{command}").application
+        if "--json" in sys.argv and "--help" not in sys.argv:
+            from fleetgrad.cli.output import reserve_standard_output
+
+            reserve_standard_output()
         application(args=sys.argv[2:], prog_name=f"fleetgrad {command}")
     except* MemoryError:
         sys.exit(message)

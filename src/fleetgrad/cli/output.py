@@ -1,7 +1,9 @@
 """Options and output shared by all commands."""
 
+import os
+import sys
 from collections.abc import Mapping, Sequence
-from typing import Annotated, Any
+from typing import Annotated, Any, TextIO
 
 import msgspec
 import typer
@@ -16,6 +18,16 @@ _MAX_WRAPPED_ROW_COUNT = 300
 """Rich takes about 1 ms for each row, and a version can have thousands of submissions."""
 
 JsonOption = Annotated[bool, typer.Option("--json", help="Print one JSON document on standard output.")]
+
+
+_json_stream: TextIO | None = None
+
+
+def reserve_standard_output() -> None:
+    """Send all output but that of `print_result` to standard error, also an environment's or a child's."""
+    global _json_stream
+    _json_stream = os.fdopen(os.dup(sys.stdout.fileno()), "w")
+    os.dup2(sys.stderr.fileno(), sys.stdout.fileno())
 
 
 def create_application(help_text: str | None = None) -> typer.Typer:
@@ -56,7 +68,7 @@ def print_result(result: Any, as_json: bool) -> None:
     """Print a mapping, struct or dataclass, or a list of them, as JSON or as tables."""
     document = msgspec.to_builtins(result)
     if as_json:
-        print(msgspec.json.encode(document).decode())
+        print(msgspec.json.encode(document).decode(), file=_json_stream, flush=True)
         return
     console = Console()
     if not isinstance(document, Mapping):

@@ -56,7 +56,7 @@ def create_rollback(committed: CommittedState, source_version: int, reason: str)
     step = compute_rollback_step(committed, source_version)
     if stable := committed.state.stable_policy:  # the state compares `source_version` with its origin
         origin_version = find_origin_version(committed, source_version)
-        if origin_version < stable.source_version <= source_version and committed.has_version(origin_version):
+        if origin_version < stable.source_version and committed.has_version(origin_version):
             source_version = origin_version
     if len(step.update) <= MAX_UPDATE_BYTES:
         return Rollback(source_version, step, reason)

@@ -46,6 +46,11 @@ def _parse_weekdays(table: Table, roles: Roles) -> BoolArray:
     return applies
 
 
+def _format_week_time(seconds: float) -> str:
+    day_index, minutes = divmod(int(seconds // 60), 24 * 60)
+    return f"{_WEEKDAYS[day_index % 7].title()} {minutes // 60:02}:{minutes % 60:02}"
+
+
 class _Tariff:
     def __init__(self, config: CalendarConfig) -> None:
         self._config = config
@@ -81,7 +86,7 @@ class _Tariff:
         """The rows are sorted by start, and must cover each of the hours once."""
         prices, column = self._parse_prices(table), self.times.column
         if starts[0] > hours.min():
-            first_hour = "midnight of first_day" if self.times.is_dated else "an hour of the calendar"
+            first_hour = "midnight of first_day" if self.times.is_dated else _format_week_time(hours.min())
             raise table.create_error(0, column, f"it begins after {first_hour}, for which no row has a price")
         covered_until = np.maximum.accumulate(ends)
         for index in np.flatnonzero((starts[1:] < covered_until[:-1]) & (np.diff(prices) != 0)).tolist():
@@ -91,6 +96,7 @@ class _Tariff:
             np.append(starts[1:], hours.max() + HOUR_SECONDS) > covered_until
         ).tolist():
             problem = "no row has a price for the time after this row's end"
+            problem += "" if self.times.is_dated else f", {_format_week_time(covered_until[index])}"
             raise table.create_error(index, self._roles.get("end", column), problem)
         return StepFunction(np.maximum(starts, hours.min()), prices)
 

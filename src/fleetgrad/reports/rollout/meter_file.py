@@ -368,7 +368,8 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
         rows = np.flatnonzero(channels.take(cells) != energies)
         for row in (first_row + rows[is_exact[cells[rows] % len(starts)]]).tolist():
             problem = "another row has a different reading for this meter and interval; keep one channel"
-            raise file.create_row_error(row, f"{problem} with `select` in the --format file")
+            advice = "with `select` in the --format file, or one service of each account"
+            raise file.create_row_error(row, f"{problem} {advice}")
     net_kwh, *exports = channels.reshape(-1, len(names), len(starts))[..., : is_exact.sum()]
     ambiguous_readings = _add_exports(net_kwh, exports[0]) if exports else {}
     error_codes: dict[int, FloatArray] = {}
