@@ -241,6 +241,19 @@ def test_repeated_submit_applies_once_after_the_file_gets_a_new_key(rooted_devic
     assert (result.lines[-1]["outcome"], result.lines[-1]["version"]) == ("APPLIED", expected_version)
 
 
+def test_file_of_another_fleet_discards_the_submissions(rooted_device, tmp_path):
+    device, world = rooted_device, rooted_device.world
+    options = device.write_gradient(0, fetch_policy(device)["version"])
+    first_version = device.submit_gradient(options).lines[-1]["version"]
+    device.wait_for_daemon_exit()
+    world.replace_key()
+    key, root = world.archive.state.keys.current, world.root._replace(fleet_id=bytes(range(16)))
+    identity = replace(device.identity, server_public_key=key.public_key, key_generation=key.generation)
+    write_identity(tmp_path / "device.json", replace(identity, root=root))
+    result = device.submit_gradient(options)
+    assert "and the submission" in result.error and result.lines[-1]["version"] > first_version
+
+
 def test_short_run_of_a_redirected_program_asks_a_provisioned_address(rooted_device, monkeypatch):
     device, gateway, world = rooted_device, rooted_device.gateway, rooted_device.world
     with socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as forged_socket:

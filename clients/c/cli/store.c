@@ -24,6 +24,11 @@ typedef struct {
     uint8_t server_public_key[FG_KEY_SIZE];
 } server_record;
 
+typedef struct {
+    record_header header;
+    uint8_t fleet_id[FG_FLEET_ID_SIZE];
+} fleet_record;
+
 record_owner get_record_owner(const provisioning *device) {
     record_owner owner = {.format_version = STORE_FORMAT_VERSION, .agent_id = device->keys.agent_id};
     memcpy(owner.fingerprint, device->model.fingerprint, FG_FINGERPRINT_SIZE);
@@ -212,13 +217,17 @@ static void bind_to_server_key(state_store *store, const provisioning *device) {
     const uint8_t *server_public_key = device->server_public_key;
     server_record *server =
         load_record(store, "/server", sizeof *server, &store->session->header.owner, false);
+    fleet_record *fleet = load_record(store, "/fleet", sizeof *fleet, &store->session->header.owner, true);
+    bool is_saved_fleet = memcmp(fleet->fleet_id, device->root.fleet_id, sizeof fleet->fleet_id) == 0;
     const uint8_t *certified_key = store->certificate->certificate.server_public_key;
     if (memcmp(server->server_public_key, server_public_key, FG_KEY_SIZE) != 0) {
         bool has_old_state = !sodium_is_zero(server->server_public_key, FG_KEY_SIZE) &&
                              memcmp(certified_key, server_public_key, FG_KEY_SIZE) != 0;
         if (has_old_state) {
-            /* The key of generation 0 is a cluster's first, so it has replaced no other. */
-            bool is_same_cluster = device->has_root && device->key_generation > 0;
+            /* State of 0.8.0 or without a root names no fleet. A key of generation 0 replaces no other. */
+            bool is_fleet_unknown = sodium_is_zero(fleet->fleet_id, sizeof fleet->fleet_id);
+            bool is_same_cluster =
+                device->has_root && (is_fleet_unknown ? device->key_generation > 0 : is_saved_fleet);
             report_warning("server_public_key changed; discarding the policy%s",
                            is_same_cluster ? "" : " and the submission");
             has_old_state = !discard_cluster_state(store, is_same_cluster);
@@ -228,6 +237,11 @@ static void bind_to_server_key(state_store *store, const provisioning *device) {
         if (has_old_state || !save_record(store, "/server", server, sizeof *server))
             store->is_memory_only = true;
     }
+    if (device->has_root && !is_saved_fleet) {
+        memcpy(fleet->fleet_id, device->root.fleet_id, sizeof fleet->fleet_id);
+        save_record(store, "/fleet", fleet, sizeof *fleet);
+    }
+    free(fleet);
     free(server);
 }
 
