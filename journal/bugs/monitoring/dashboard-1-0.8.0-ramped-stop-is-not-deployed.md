@@ -4,8 +4,8 @@ A model tester ran `rollout set 0 --ramp-seconds 1800`. The banner said that no 
 
 **Cause.** The page accepted a share's `fraction` of 0, which is the ramp's target.
 
-**Fix.** The banner depends only on `acting_count`. No statement about devices uses a fraction.
+**Fix.** The banner needs an `acting_count` of 0, and no running ramp. No statement about devices uses a fraction.
 
 **Cost.** None.
 
-**Test.** tests/server/dashboard/test_dashboard_stops.py::test_ramp_to_zero_is_not_deployed_only_once_no_device_is_in_the_rollout compares the banner with the gateway's replies at each step.
+**Test.** tests/server/dashboard/test_dashboard_stops.py::test_ramp_to_zero_is_not_deployed_only_at_its_end

@@ -48,6 +48,12 @@ def test_fenced_cluster_is_permanent_and_has_no_learner(viewer, page, changes):
     assert page.locator(".badge.green").count() == 0
 
 
+def test_notice_names_the_problem_of_a_replica_that_serves(viewer, page):
+    replicas = [replace(STATUS.replicas[0], detail="slow disk")]
+    viewer.show_dashboard(replace(HEALTHY, status=replace(HEALTHY.status, replicas=replicas)))
+    assert page.inner_text("#notice") == "Not fully serving: replica-0 (slow disk)."
+
+
 def test_missing_counts_are_not_shown_as_a_healthy_fleet(viewer):
     viewer.show_dashboard(replace(HEALTHY, rollout=None))
     viewer.expect_states("Devices unknown")

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from fleetgrad.coordinator.entries import FormatUpgrade
 from fleetgrad.coordinator.promotion import create_promotion
 from fleetgrad.protocol.messages import DeviceActivity
-from tests.server.dashboard.harness import HEALTHY
+from tests.server.dashboard.harness import HEALTHY, ROLLBACK
 from tests.server.devices.harness import Cluster
 
 DEVICE_COUNT = 8
@@ -36,12 +36,11 @@ def read_fleet_row(page):
     return dict(cells.evaluate_all("cells => cells.map(cell => [cell.dataset.heading, +cell.textContent])"))
 
 
-def test_ramp_to_zero_is_not_deployed_only_once_no_device_is_in_the_rollout(viewer, cluster, page):
+def test_ramp_to_zero_is_not_deployed_only_at_its_end(viewer, cluster, page):
     cluster.set_share(0.0, seconds=8)
     while ramps := cluster.list_running_ramps():
         show_cluster(viewer, cluster)
-        may_act = any(cluster.fetch_policy(index).may_act for index in range(DEVICE_COUNT))
-        assert ("Not deployed" in page.inner_text("#state")) == (not may_act)
+        assert "Not deployed" not in page.inner_text("#state")
         cluster.advance_ramp(ramps[0])
     show_cluster(viewer, cluster)
     viewer.expect_states("Not stopped", "Not deployed")
@@ -67,7 +66,9 @@ def test_cancelled_ramp_is_neither_shown_nor_the_start_of_a_rollback(viewer, clu
     rollback = cluster.coordinator.archive.entries.read_entry(cluster.coordinator.state.head_index)
     rollout = cluster.summarize_rollout()
     assert rollout.stop.entry_index == rollback.index
-    viewer.show_dashboard(replace(HEALTHY, rollout=rollout, unix_time=rollback.unix_time + 6))
+    events = [replace(ROLLBACK, index=rollback.index)]
+    viewer.show_dashboard(replace(HEALTHY, rollout=rollout, events=events, unix_time=rollback.unix_time + 6))
+    assert page.inner_text("#stop-title") == "Rollback in progress"
     assert page.inner_text("#stop") == "0 of 8 online devices have stopped, 6.0 s after the command."
 
 
@@ -139,3 +140,21 @@ def test_page_never_looks_safer_than_the_devices_are(viewer, cluster, page, seed
         assert sum(row.values()) == DEVICE_COUNT
         if "All devices have stopped" in card or states == "Not deployed":
             assert permitted_count == 0
+
+
+def test_device_that_cannot_hold_the_stable_policy_is_off_once_it_says_so(viewer, cluster, page):
+    cluster.coordinator.commit(create_promotion(cluster.coordinator.archive, 0, 0.0, ""))
+    for activity, expected_count in ((DeviceActivity.LATEST_VERSION, 0), (DeviceActivity.OFF, 1)):
+        assert not cluster.fetch_policy(0, activity, held_version=None).may_act
+        show_cluster(viewer, cluster)
+        assert read_fleet_row(page)["Off"] == expected_count
+        assert viewer.read_figure("Acting")[0] == str(DEVICE_COUNT - expected_count)
+
+
+def test_device_that_downloads_the_stable_policy_is_not_yet_on_it(viewer, cluster, page):
+    cluster.coordinator.commit(promotion := create_promotion(cluster.coordinator.archive, 0, 0.0, ""))
+    for held_version, expected_count in ((0, 0), (promotion.policy.version, 1)):
+        cluster.fetch_policy(0, DeviceActivity.LATEST_VERSION, held_version=held_version)
+        show_cluster(viewer, cluster)
+        assert read_fleet_row(page)["Stable policy"] == expected_count
+        assert f"on {expected_count} devices" in page.inner_text("#stable-policy")

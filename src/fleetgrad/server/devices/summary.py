@@ -33,7 +33,7 @@ _KIND_SHAPE = (2, 2, 2, 2, 2, 8)
 """A kind of device is (is_permitted, is_starting, is_online, may_act, is_enrolled, activity)."""
 _KIND_COUNT = int(np.prod(_KIND_SHAPE))
 _OMITTED_KIND = _STABLE_ACTIVITY = 7
-"""No device reports that activity. With `is_permitted`, it is `latest_version` outside the canary group."""
+"""No device reports that activity. With `is_permitted`, it is `latest_version` on a promoted version."""
 
 
 def format_release(release: int) -> str:
@@ -65,15 +65,16 @@ def _iterate_common_labels(archive: Archive, view: TableView) -> Iterator[Label]
 def _encode_kinds(states: DeviceStates, policy_groups: Column) -> Column:
     """A revoked device is omitted once it has stopped."""
     may_act = states.is_in_rollout | states.ignores_rollout
+    is_withheld = policy_groups == PolicyGroup.UNSUPPORTED  # its last reply had no lease to start on
     flags = (
         states.is_in_rollout | states.is_permitted,
-        states.is_permitted & (states.activities == DeviceActivity.OFF.value),
+        states.is_permitted & ~is_withheld & (states.activities == DeviceActivity.OFF.value),
         states.is_online & ~states.precedes_rollback & ~states.is_revoked,
         may_act,
         ~states.is_revoked,
     )
     kinds = states.activities.copy()
-    is_held = (policy_groups == PolicyGroup.STABLE) | (policy_groups == PolicyGroup.SWITCHING)
+    is_held = policy_groups == PolicyGroup.STABLE
     np.putmask(kinds, flags[0] & is_held & (kinds == DeviceActivity.LATEST_VERSION), _STABLE_ACTIVITY)
     for bit, flag in enumerate(reversed(flags), 3):
         kinds |= flag.view(np.uint8) * np.uint8(1 << bit)

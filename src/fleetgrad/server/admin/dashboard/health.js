@@ -16,6 +16,7 @@ const MIN_STEP_COUNT = 10;
 const ROLLBACK_NOTICE_SECONDS = 3600;
 const STANDARD_ERROR_COUNT = 3;
 const LASTING_PAUSE = /^(operator|automatic_rollback):/;
+export const HEALTHY_STATES = ["serving", "storage_only"];
 const FENCE_PAUSE = /^fenced: (.*)/s;
 
 export const sumValues = (values) => values.reduce((total, value) => total + value, 0);
@@ -153,14 +154,14 @@ export function listProblems(dashboard, suspects) {
   const rounds = dashboard.rounds.slice(-CURRENT_ROUND_COUNT);
   const isStalled = status.has_quorum && overdueSeconds > 5;
   const failedNames = status.replicas
-    .filter(({ state, detail }) => !["serving", "storage_only"].includes(state) || detail)
-    .map(({ name, state }) => `${name} (${formatName(state)})`);
+    .filter(({ state, detail }) => !HEALTHY_STATES.includes(state) || detail)
+    .map(({ name, state, detail }) => `${name} (${HEALTHY_STATES.includes(state) ? detail : formatName(state)})`);
   const failureText = failedNames.length > 0 ? `Not fully serving: ${failedNames.join(", ")}.` : "";
   const rollback = dashboard.events.find((event) => event.is_automatic && dashboard.unix_time - event.unix_time < ROLLBACK_NOTICE_SECONDS);
   const fenceReason = getFenceReason(status);
   const unstoppedCount = rollout?.unstopped_count ?? 0;
   // A share's fraction is its ramp's target, so only the count shows who is in the rollout now.
-  const isUndeployed = rollout?.device_count > 0 && rollout.acting_count === 0;
+  const isUndeployed = rollout?.device_count > 0 && rollout.acting_count === 0 && rollout.ramps.length === 0;
   return [
     ["Fenced", "red", fenceReason && describeFence(fenceReason)],
     ["No quorum", "red", !status.has_quorum && `Agents are refused, and this page shows the last state of one replica. ${failureText}`],

@@ -14,6 +14,7 @@ import {
   findStableGain,
   getCoverage,
   getFenceReason,
+  HEALTHY_STATES,
   listOpenSuspects,
   sumValues,
 } from "./health.js";
@@ -141,7 +142,7 @@ function drawReturns({ returns, events, thermostat_return: thermostatReturn }) {
 
 function getReplicaColor({ state, detail }, status) {
   if (state === "unreachable" || state === "no_quorum" || getFenceReason(status)) return "red";
-  return ["serving", "storage_only"].includes(state) && !detail && status.has_quorum ? "green" : "amber";
+  return HEALTHY_STATES.includes(state) && !detail && status.has_quorum ? "green" : "amber";
 }
 
 function describeRole({ name, state }, status) {
@@ -245,7 +246,7 @@ function describeCompleteStop(rollout) {
 }
 
 /** The card shows the running ramps, and the last stop until a later command undoes it or its leases expire. */
-function drawStop({ rollout, unix_time: unixTime }) {
+function drawStop({ rollout, events, unix_time: unixTime }) {
   const stop = rollout?.stop;
   const lines = (rollout?.ramps ?? []).map(({ labels, fraction, progress, ramp_seconds: seconds }) => {
     const scope = Object.entries(labels).map((label) => label.join("=")).join(", ") || "the fleet";
@@ -253,7 +254,7 @@ function drawStop({ rollout, unix_time: unixTime }) {
   });
   let title = "Ramp in progress";
   if (stop && countPending(stop) > 0) {
-    title = "Stop in progress";
+    title = events.some(({ index, action }) => index === stop.entry_index && action === "rollback") ? "Rollback in progress" : "Stop in progress";
     lines.unshift(...createStopProgress(stop, unixTime));
   } else if (stop && lines.length === 0 && countStopped(stop) > 0 && stop.resumed_count === 0) {
     title = countPermitted(rollout) === 0 ? "Stop complete" : "Last stop or rollback";
