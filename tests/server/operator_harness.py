@@ -100,7 +100,8 @@ class ArchiveCluster:
         if isinstance(request, api.GetStatus):
             replicas = [SimpleNamespace(name="replica-0", release=__version__)]
             state = self.archive.state
-            return SimpleNamespace(replicas=replicas, job_index=state.job_index, head_index=state.head_index)
+            fields = {name: getattr(state, name) for name in ("job_index", "head_index", "version")}
+            return SimpleNamespace(replicas=replicas, repository={}, **fields)
         if isinstance(request, api.SummarizeRollout):
             return self._query_table(lambda view: summarize_rollout(self.archive, view))
         if isinstance(request, api.LogQuery):

@@ -17,6 +17,7 @@ from fleetgrad.repository.log import open_repository
 from fleetgrad.repository.snapshots import verify_snapshots
 from fleetgrad.repository.stores import normalize_url, open_store
 from fleetgrad.server.admin.api import GetFirstIndex
+from fleetgrad.server.admin.changes.barriers import Subject
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.repository_setup import ensure_recovery_key
 
@@ -43,7 +44,7 @@ def initialize_repository(
 ) -> None:
     """Create a repository for a running cluster, and upload its log. It replaces the current one."""
     url, client = normalize_url(url), AdminClient(directory)
-    current = client.get_repository()
+    read_index, current = client.get_head_index(), client.get_repository()
     if current is None and recovery_key_path is None:
         recovery_key_path = ClusterLayout(client.credentials_path.parent.parent).recovery_key_path
         if not recovery_key_path.parent.is_dir():
@@ -78,6 +79,8 @@ def initialize_repository(
         if recovery_key_path:
             print_recovery_key_note(recovery_key_path, url)
         client.confirm_log(closes_previous=not abandons_current)
+    else:
+        client.commit_barrier(Subject.REPOSITORY, read_index)
     print_result(client.get_status().repository, as_json)
 
 

@@ -19,6 +19,7 @@ from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.coordinator.job import Job, check_job_changes, list_job_changes
 from fleetgrad.coordinator.job_update import check_environment_name
+from fleetgrad.server.admin.changes.barriers import Subject
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.storage.entry_store import GENESIS_INDEX
 
@@ -116,6 +117,8 @@ def update_job(
     if (changes or current.inputs is None) and not is_dry_run:
         result = client.update_job(job, status.job_index, reason)
         version, entry_index = result.version, result.head_index
+    elif not is_dry_run:
+        client.commit_barrier(Subject.JOB, status.head_index)
     if any(change.startswith(("environment.reward.", "policy.action_std")) for change in changes):
         typer.echo(
             "note: firmware before release 0.5.0 trains only with the first reward and action_std", err=True

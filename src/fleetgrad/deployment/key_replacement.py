@@ -15,6 +15,7 @@ from fleetgrad.deployment.root_key import ensure_root_key, write_endpoint_keys
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.certificates import derive_root_public_key, sign_server_key
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.changes.barriers import Subject
 from fleetgrad.server.admin.documents import KeyReach, KeyStatus
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.archiver.client import KeyReadiness
@@ -45,12 +46,15 @@ def _update_endpoints(client: AdminClient) -> KeyStatus:
 
 def set_root_key(client: AdminClient, path: Path, replaces_root: bool = False) -> KeyStatus:
     """Make the key at `path`, which is created if absent, the cluster's root."""
+    read_index = client.get_head_index()
     if (root := client.get_key_status().root) and not (replaces_root or path.exists()):
         raise InputError(
             f"the cluster already has root_public_key={root.public_key.hex()}; if that key is lost or has "
             "leaked, pass --replace-root, and give every device the new one"
         )
-    client.change_keys(api.SetRootKey, ensure_root_key(path), replaces_root)
+    client.change_keys(api.SetRootKey, public_key := ensure_root_key(path), replaces_root)
+    if root and root.public_key == public_key:
+        client.commit_barrier(Subject.ROOT_KEY, read_index)
     return _update_endpoints(client)
 
 

@@ -37,6 +37,7 @@ from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import decode_update
 from fleetgrad.server.admin import api, documents
 from fleetgrad.server.admin.api import AccessDeniedError, UnavailableError
+from fleetgrad.server.admin.changes.barriers import Subject, create_barrier_data
 from fleetgrad.server.admin.changes.release_record import check_releases
 from fleetgrad.server.admin.client.device_spool import DeviceSpool
 from fleetgrad.server.admin.client.enrolment import (
@@ -192,6 +193,11 @@ class AdminClient:
 
     def create_write_id(self, after_index: int | None = None) -> api.WriteId:
         return api.WriteId(os.urandom(COMMIT_ID_SIZE), after_index or self.get_read_index())
+
+    def commit_barrier(self, subject: Subject, read_index: int) -> None:
+        """Confirm `subject` as it was at `read_index`, so that an earlier, delayed write to it is refused."""
+        request = api.AddJobPart(self.create_write_id(read_index), create_barrier_data(subject))
+        self.send_request(request, WriteResult)
 
     def _create_stop_id(self) -> api.WriteId:
         """No concurrent entry refuses a stop, so it needs no `get_read_index`."""

@@ -13,6 +13,7 @@ from fleetgrad.coordinator.entries import (
     Entry,
     EntryBody,
     Genesis,
+    JobPart,
     OperatorChange,
     OperatorPause,
     Promotion,
@@ -27,6 +28,7 @@ from fleetgrad.coordinator.rollout import find_share, raises_share
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.changes.barriers import find_subject
 from fleetgrad.server.admin.queries.device_queries import find_devices_by_id
 from fleetgrad.server.admin.queries.log_queries import describe_entry
 from fleetgrad.storage.archive import Archive
@@ -101,7 +103,14 @@ def check_conflicts(
     archive: Archive, request: api.WriteRequest, body: EntryBody, concurrent_entries: Iterable[Entry]
 ) -> None:
     """Raises InputError if `body`, the result of `request`, would undo one of `concurrent_entries`."""
+    subject = find_subject(body)
     for entry in concurrent_entries:
+        are_barriers = isinstance(body, JobPart) and isinstance(entry.body, JobPart)
+        if subject and subject is find_subject(entry.body) and not are_barriers:
+            raise InputError(
+                f"this command would undo a concurrent command on the {subject.name.lower()}, at "
+                f"index={entry.index}; read `fleetgrad training audit` before you repeat it"
+            )
         if _is_undone(archive, request, body, entry.body):
             description = describe_entry(archive, entry)
             raise InputError(

@@ -14,6 +14,7 @@ import msgspec
 from fleetgrad import __version__
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.changes.barriers import find_barrier_subject
 from fleetgrad.server.admin.documents import ClusterStatus
 from fleetgrad.server.files import write_file_durably
 
@@ -63,6 +64,8 @@ class ReleaseRecord:
     async def check_request(self, request: api.WriteRequest) -> None:
         """Raise an error if a replica may be unable to read the entry. Other writes wait for no replica."""
         if not isinstance(request, _SAME_RELEASE_REQUESTS):
+            return
+        if isinstance(request, api.AddJobPart) and find_barrier_subject(request.data):
             return
         await self._collect_releases()
         check_releases(self._releases)
