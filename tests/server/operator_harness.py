@@ -100,8 +100,9 @@ class ArchiveCluster:
         if isinstance(request, api.GetStatus):
             replicas = [SimpleNamespace(name="replica-0", release=__version__)]
             state = self.archive.state
+            repository = state.repository and {"url": state.repository.url}
             fields = {name: getattr(state, name) for name in ("job_index", "head_index", "version")}
-            return SimpleNamespace(replicas=replicas, repository={}, **fields)
+            return SimpleNamespace(replicas=replicas, repository=repository, **fields)
         if isinstance(request, api.SummarizeRollout):
             return self._query_table(lambda view: summarize_rollout(self.archive, view))
         if isinstance(request, api.LogQuery):

@@ -4,7 +4,6 @@ import contextlib
 import json
 from functools import partial
 from pathlib import Path
-from types import SimpleNamespace
 
 from msgspec.structs import replace
 from typer.testing import CliRunner
@@ -66,10 +65,6 @@ class MovingCluster(ArchiveCluster):
             change = create_repository_change(self.config, request, state)
             request = api.ChangeRepository(
                 request.write_id, request.parent_repository_id, change, state.key_index
-            )
-        elif isinstance(request, api.GetStatus):
-            return SimpleNamespace(
-                **vars(super()._answer_request(request)), repository={"url": state.repository.url}
             )
         elif isinstance(request, api.ConfirmLog):
             try:
