@@ -115,7 +115,7 @@ def test_a_fifth_can_neither_start_nor_sustain_a_correction_through_its_averages
     assert run_vote(correction, 0, hostile_value, hostile_count=100) < 0.2
 
 
-def measure_group_weights(group_count, other_mean, is_persistent=True):
+def measure_group_weights(group_count, other_mean, is_persistent=True, extra_support=0.3):
     """Return the mean weights of a group that is shifted along the first axis, and of the other rows."""
     rng, history, indexes = np.random.default_rng(0), DeviceHistory(), np.arange(120)
     for _ in range(12):
@@ -127,7 +127,8 @@ def measure_group_weights(group_count, other_mean, is_persistent=True):
         loadings = update_loadings(rows, scales, indexes, covariance, displacement, devices)
         devices = devices._replace(loadings=loadings)
         history = commit_round(history, agent_indexes, devices)
-    weights = compute_group_weights(rows, scales, devices, adversary_bound=40)
+    devices.dissents[:group_count, 1] = -extra_support
+    weights = compute_group_weights(rows, scales, devices, adversary_bound=40).independent
     return weights[:group_count].mean(), weights[group_count:].mean()
 
 
@@ -141,6 +142,11 @@ def test_persistent_group_that_the_others_oppose_loses_its_weight():
 )
 def test_unopposed_large_or_changing_group_keeps_its_weight(group_count, other_mean, is_persistent):
     assert min(measure_group_weights(group_count, other_mean, is_persistent)) > 0.8
+
+
+@pytest.mark.parametrize("extra_support", [0.05, -0.3])
+def test_opposed_group_that_does_not_side_with_the_simulator_keeps_its_weight(extra_support):
+    assert measure_group_weights(30, other_mean=-0.08, extra_support=extra_support) == (1, 1)
 
 
 @pytest.mark.slow

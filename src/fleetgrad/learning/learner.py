@@ -2,6 +2,7 @@
 
 import zlib
 from dataclasses import replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -18,7 +19,7 @@ from fleetgrad.learning.defence.aggregate import (
 )
 from fleetgrad.learning.defence.concentration import RULE_NAME
 from fleetgrad.learning.defence.coverage import compute_separability
-from fleetgrad.learning.defence.device_history import DeviceAverages, encode_device_history
+from fleetgrad.learning.defence.device_history import encode_device_history
 from fleetgrad.learning.defence.group_dissent import (
     GroupDissent,
     compute_vote_limit,
@@ -60,6 +61,15 @@ _MAX_MAJORITY_STEP_FRACTION = 0.5
 _MAX_VOTER_COUNT = 256
 _MIN_CURVATURE = 0.01
 """The steps that precede any feedback add up to at most a Newton step at this curvature."""
+
+
+class _Vote(NamedTuple):
+    """The rows and the members on the two axes of `predict_medians`."""
+
+    projections: FloatArray
+    predicted_medians: FloatArray
+    dissents: FloatArray
+    member_deviations: FloatArray
 
 
 class NaturalGradientLearner:
@@ -121,10 +131,13 @@ class NaturalGradientLearner:
         context, rows, member_rows = reference.context, batch.whitened_rows, reference.simulator_rows
         assert rows is not None
         scores, majority, group = norms / np.float32(reference.norm_bound), reference.majority, GroupDissent()
-        has_vote = self._is_defended and self._simulator.mode.moves_policy and self._config.fleet_weight > 0
-        devices = reference.device_history.get_averages(batch.agent_indexes) if has_vote else None
+        vote = devices = None
         if self._is_defended:
             scales = compute_unit_scales(rows) * (scores > _MAX_ZERO_SCORE)
+            if self._simulator.mode.moves_policy and self._config.fleet_weight:
+                vote = self._collect_vote(reference, batch, rows, scales)
+                devices = reference.device_history.get_averages(batch.agent_indexes)
+                devices = devices._replace(dissents=devices.add_values(devices.dissents, vote.dissents))
             weighting_basis = reference.create_weighting_basis(batch.adversary_bound)._replace(
                 devices=devices
             )
@@ -137,9 +150,16 @@ class NaturalGradientLearner:
         aggregate = aggregate_rows(rows, scales, weighting_basis, rng)
         if self._is_defended:
             correction = 0.0
-            if devices is not None:
+            if vote and devices:
                 group = _update_group_dissent(reference, batch, rows, scales)
-                correction, devices = self._count_votes(reference, batch, rows, scales, aggregate, devices)
+                correction = update_correction(
+                    majority.correction,
+                    vote.dissents,
+                    devices,
+                    vote.member_deviations,
+                    batch.adversary_vote_share,
+                    is_simulator_supported(vote.projections, aggregate.group_weights, vote.predicted_medians),
+                )
             majority = majority._replace(
                 correction=1.0 if group.is_proved else correction,
                 rollback_support=_update_rollback_support(reference, batch, rows, scales),
@@ -166,7 +186,8 @@ class NaturalGradientLearner:
         members = self._choose_members(reference, voter_rows, aggregate.weights[sample])
         state = self._advance_state(reference, aggregate, majority, members)
         state = state._replace(group_dissent=encode_group_dissent(group))
-        if devices is not None:
+        if devices:
+            devices = devices if aggregate.loadings is None else devices._replace(loadings=aggregate.loadings)
             history = reference.device_history.add_round(batch.agent_indexes, devices, self._seed)
             state = state._replace(device_history=encode_device_history(history))
         if members and context.is_state_extensible:
@@ -224,16 +245,9 @@ class NaturalGradientLearner:
         lag = reference.context.parent_version - base_version
         return fleet_step_size / (1 + _MIN_CURVATURE * fleet_step_size * lag), step_size
 
-    def _count_votes(
-        self,
-        reference: Reference,
-        batch: GradientBatch,
-        rows: FloatArray,
-        scales: FloatArray,
-        aggregate: Aggregate,
-        devices: DeviceAverages,
-    ) -> tuple[float, DeviceAverages]:
-        """Return the next correction, and the new averages of the rows' devices."""
+    def _collect_vote(
+        self, reference: Reference, batch: GradientBatch, rows: FloatArray, scales: FloatArray
+    ) -> _Vote:
         axes = reference.dissent_axes.T
         projections, member_projections = rows @ axes * scales[:, None], reference.encoded_rows @ axes
         lag_offsets = reference.estimate_lag_effect(_find_median_version(batch.base_versions)) @ axes
@@ -241,20 +255,7 @@ class NaturalGradientLearner:
             member_projections, lag_offsets, reference.step_rule.own_projection, self._simulator.signal_ratio
         )
         dissents = compute_dissents(reference.majority.correction, projections, medians)
-        devices = devices._replace(
-            dissents=devices.add_values(devices.dissents, dissents),
-            loadings=devices.loadings if aggregate.loadings is None else aggregate.loadings,
-        )
-        weights = np.ones_like(scales) if aggregate.group_weights is None else aggregate.group_weights
-        correction = update_correction(
-            reference.majority.correction,
-            dissents,
-            devices,
-            member_projections.std(axis=0),
-            batch.adversary_vote_share,
-            is_simulator_supported(projections, weights, medians),
-        )
-        return correction, devices
+        return _Vote(projections, medians, dissents, member_projections.std(axis=0))
 
     def _advance_state(
         self, reference: Reference, aggregate: Aggregate, majority: MajorityState, members: tuple[int, ...]

@@ -29,7 +29,7 @@ class WeightingBasis(NamedTuple):
     trusted_rows: FloatArray | None = None
     """The rows of all members of a simulator with ranges. They enable the tail weights."""
     devices: DeviceAverages | None = None
-    """Those of the rows' devices. With `trusted_rows`, they enable the weights of persistent groups."""
+    """Those of the rows' devices, with the round's dissents. They enable the weights of persistent groups."""
 
 
 class Aggregate(NamedTuple):
@@ -47,7 +47,7 @@ class Aggregate(NamedTuple):
     loadings: FloatArray | None = None
     """The successors of `WeightingBasis.devices.loadings`, if this round has computed them."""
     group_weights: FloatArray | None = None
-    """Those of persistent groups, if this round has computed `loadings`."""
+    """The unopposed weights of persistent groups, if this round has computed `loadings`."""
 
     @property
     def weights(self) -> FloatArray:
@@ -119,8 +119,8 @@ def aggregate_rows(
         group_weights = compute_group_weights(
             rows, scales, devices._replace(loadings=loadings), weighting_basis.adversary_bound
         )
-        weights = np.minimum(weights, group_weights)
-        aggregate = aggregate._replace(loadings=loadings, group_weights=group_weights)
+        weights = np.minimum(weights, group_weights.independent)
+        aggregate = aggregate._replace(loadings=loadings, group_weights=group_weights.unopposed)
     covariance = unweighted_covariance.apply_weights(weights[sample])
     majority_direction = covariance.shrink_vector(compute_mean(weights * np.sign(scales)))
     return aggregate._replace(majority_direction=majority_direction, tail_weights=tail_weights)

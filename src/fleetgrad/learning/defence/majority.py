@@ -106,11 +106,11 @@ def compute_dissents(correction: float, projections: FloatArray, predicted_media
 
 
 def is_simulator_supported(
-    projections: FloatArray, weights: FloatArray, predicted_medians: FloatArray
+    projections: FloatArray, weights: FloatArray | None, predicted_medians: FloatArray
 ) -> bool:
     """Return True if most of the rows' weight has a part of the members' support for the simulator's step."""
     is_supporting = projections[:, 1] < _MIN_SUPPORT_RATIO * min(predicted_medians[2], 0)
-    return bool(weights @ is_supporting > weights.sum() / 2)
+    return bool(np.average(is_supporting, weights=weights) > 0.5)
 
 
 def update_correction(

@@ -9,6 +9,7 @@ that the policy can serve separately, or that exceeds the adversary bound, keeps
 """
 
 from itertools import product
+from typing import NamedTuple
 
 import numpy as np
 from scipy.special import expit
@@ -30,6 +31,8 @@ _EXPLAINED_VARIANCE_RANGE = (0.55, 0.65)
 _OPPOSITION_SCALE = 0.1
 """In standard deviations of the other rows. A group's weight falls by a factor of e with each."""
 _MIN_WEIGHT = 0.01
+_EXTRA_SUPPORT_RANGE = (0.1, 0.2)
+"""In cosines with the simulator's direction. Honest groups had up to 0.14, and coalitions 0.21 or more."""
 
 
 def update_loadings(
@@ -98,25 +101,38 @@ def estimate_memberships(loadings: FloatArray, max_share: float) -> FloatArray:
     return np.asarray(expit(log_odds) * separation * size_factor)
 
 
+class GroupWeights(NamedTuple):
+    """Each field has one weight in (0, 1] per row."""
+
+    unopposed: FloatArray
+    """Low in a group that the other rows oppose."""
+    independent: FloatArray
+    """Low only if that group also supports the simulator's step more than they do.
+
+    The tail weights miss such a group, because the members resemble it. Honest groups are opposed too.
+    """
+
+
 def compute_group_weights(
     rows: FloatArray, scales: FloatArray, devices: DeviceAverages, adversary_bound: int
-) -> FloatArray:
-    """Return a weight in (0, 1] for each unit row `scales[i] * rows[i]`. `devices` includes this round."""
-    loadings = devices.loadings * (1 - 1 / (devices.row_counts[:, None] + 2))  # a first row is the noisiest
-    weights, indexes = np.ones(len(rows), np.float32), np.flatnonzero(scales)
+) -> GroupWeights:
+    """Return the weights of the unit rows `scales[i] * rows[i]`. The averages include this round."""
+    weights, indexes = GroupWeights(*np.ones((2, len(rows)), np.float32)), np.flatnonzero(scales)
     if len(indexes) < _MIN_ROW_COUNT:
         return weights
-    max_share = min(adversary_bound / len(indexes), _MAX_GROUP_SHARE)
+    loadings = devices.loadings * (1 - 1 / (devices.row_counts[:, None] + 2))  # a first row is the noisiest
+    max_share, dissents = min(adversary_bound / len(indexes), _MAX_GROUP_SHARE), devices.dissents[:, 1]
     for column, sign in product(loadings[indexes].T, (1, -1)):
-        memberships = np.zeros_like(weights)
+        memberships = np.zeros(len(rows), np.float32)
         memberships[indexes] = estimate_memberships(sign * column, max_share)
-        if memberships.sum() < 1:
+        other_indexes = indexes[memberships[indexes] < memberships.max() / 2]
+        if memberships.sum() < 1 or len(other_indexes) == 0:
             continue
-        projections = (rows @ (memberships * scales @ rows) * scales)[indexes]
-        other_projections = projections[memberships[indexes] < memberships.max() / 2]
-        if len(other_projections) == 0:
-            continue
-        opposition = max(-np.median(other_projections), 0) / (other_projections.std() + 1e-9)
-        group_weight = _MIN_WEIGHT + (1 - _MIN_WEIGHT) * np.exp(-opposition / _OPPOSITION_SCALE)
-        np.minimum(weights, 1 - (1 - group_weight) * memberships, out=weights)
+        projections = (rows @ (memberships * scales @ rows) * scales)[other_indexes]
+        opposition = max(-np.median(projections), 0) / (projections.std() + 1e-9)
+        losses = (1 - _MIN_WEIGHT) * (1 - np.exp(-opposition / _OPPOSITION_SCALE)) * memberships
+        extra_support = dissents[other_indexes].mean() - np.average(dissents, weights=memberships)
+        np.minimum(weights.unopposed, 1 - losses, out=weights.unopposed)
+        losses *= np.interp(extra_support, _EXTRA_SUPPORT_RANGE, (0, 1))
+        np.minimum(weights.independent, 1 - losses, out=weights.independent)
     return weights
