@@ -138,7 +138,7 @@ def test_persistent_group_that_the_others_oppose_loses_its_weight():
 
 
 @pytest.mark.parametrize(
-    ("group_count", "other_mean", "is_persistent"), [(30, 0.05, True), (55, -0.08, True), (30, -0.08, False)]
+    ("group_count", "other_mean", "is_persistent"), [(30, 0.05, True), (44, -0.08, True), (30, -0.08, False)]
 )
 def test_unopposed_large_or_changing_group_keeps_its_weight(group_count, other_mean, is_persistent):
     assert min(measure_group_weights(group_count, other_mean, is_persistent)) > 0.8

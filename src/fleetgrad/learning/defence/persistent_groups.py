@@ -25,7 +25,8 @@ _MAX_LABELS = (1, np.inf)
 """A label is a signed square, which favours a minority. Without a limit, rare honest rows can dominate it."""
 _ITERATION_COUNT = 3
 _MAX_SCORE = 4
-_MIN_GROUP_SHARE, _MAX_GROUP_SHARE, _SHARE_TRANSITION = 0.05, 0.33, 0.07
+_MIN_GROUP_SHARE, _MAX_GROUP_SHARE, _EXEMPT_GROUP_SHARE = 0.05, 0.33, 0.4
+"""The adversary bound of a small round is close to half of its rows."""
 _EXPLAINED_VARIANCE_RANGE = (0.55, 0.65)
 """The upper third of a normal distribution explains 0.60 of its variance, and the upper fifth 0.49."""
 _OPPOSITION_SCALE = 0.1
@@ -84,12 +85,13 @@ def _standardize_scores(scores: FloatArray, sampled_scores: FloatArray) -> Float
     return np.asarray(standardized.clip(-_MAX_SCORE, _MAX_SCORE))
 
 
-def estimate_memberships(loadings: FloatArray, max_share: float) -> FloatArray:
-    """Return each device's probability of being in a separate upper group of at most about `max_share`."""
+def estimate_memberships(loadings: FloatArray, adversary_bound: int) -> FloatArray:
+    """Return each device's probability of being in a separate upper group within `adversary_bound`."""
     count, sizes = len(loadings), np.arange(1, len(loadings))
+    max_size = min(adversary_bound, _MAX_GROUP_SHARE * count)
     descending, variance = np.sort(loadings)[::-1], loadings.var() + 1e-12
     explained = np.cumsum(descending - loadings.mean())[:-1] ** 2 / (sizes * (count - sizes))
-    explained[(sizes > max_share * count) | (sizes < _MIN_GROUP_SHARE * count)] = 0
+    explained[(sizes > max_size) | (sizes < _MIN_GROUP_SHARE * count)] = 0
     size = int(explained.argmax()) + 1
     upper, lower = descending[:size].mean(), descending[size:].mean()
     offsets = loadings - (upper + lower) / 2
@@ -97,7 +99,8 @@ def estimate_memberships(loadings: FloatArray, max_share: float) -> FloatArray:
         size / (count - size)
     )
     separation = np.interp(explained.max() / variance, _EXPLAINED_VARIANCE_RANGE, (0, 1))
-    size_factor = np.interp(np.mean(offsets > 0), (max_share, max_share + _SHARE_TRANSITION), (1, 0))
+    exempt_size = min(adversary_bound + 1, _EXEMPT_GROUP_SHARE * count)
+    size_factor = np.interp(np.sum(offsets > 0), (max_size, exempt_size), (1, 0))
     return np.asarray(expit(log_odds) * separation * size_factor)
 
 
@@ -121,10 +124,10 @@ def compute_group_weights(
     if len(indexes) < _MIN_ROW_COUNT:
         return weights
     loadings = devices.loadings * (1 - 1 / (devices.row_counts[:, None] + 2))  # a first row is the noisiest
-    max_share, dissents = min(adversary_bound / len(indexes), _MAX_GROUP_SHARE), devices.dissents[:, 1]
+    dissents = devices.dissents[:, 1]
     for column, sign in product(loadings[indexes].T, (1, -1)):
         memberships = np.zeros(len(rows), np.float32)
-        memberships[indexes] = estimate_memberships(sign * column, max_share)
+        memberships[indexes] = estimate_memberships(sign * column, adversary_bound)
         other_indexes = indexes[memberships[indexes] < memberships.max() / 2]
         if memberships.sum() < 1 or len(other_indexes) == 0:
             continue
