@@ -10,6 +10,7 @@ from tests.agent.returns import run_check
 from tests.learning.harness import Fleet, GroupedTask, TrackingTask
 
 pytestmark = pytest.mark.slow
+MAX_TRANSITION_ROUNDS = 7
 
 
 def is_alerting(result):
@@ -55,5 +56,11 @@ def test_takeover_raises_a_lasting_alert_and_devices_refuse_its_policy(task, max
     assert not is_alerting(fleet.train_policy(20))
     assert any(is_alerting(train_under_attack(fleet)) for _ in range(max_round_count))
     assert fleet.evaluate_gain() > 0
-    assert all(is_alerting(train_under_attack(fleet)) for _ in range(10))
+    # The gain passes through zero, where devices accept the policy, at a time that depends on the seed.
+    low_round_count = 0
+    for round_count in range(1, 31):
+        assert is_alerting(train_under_attack(fleet))
+        low_round_count += fleet.evaluate_gain() <= min_gain
+        if round_count >= 10 and not 0 < low_round_count < MAX_TRANSITION_ROUNDS:
+            break
     assert fleet.evaluate_gain() > min_gain or measure_acting_share(fleet) <= 0.04
