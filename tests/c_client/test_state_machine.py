@@ -310,3 +310,19 @@ def test_device_gets_no_lease_in_the_stable_group_and_counts_as_unsupported(star
     promote_version(world, None, 0.0)
     serve_operation(machine, world, "poll")
     assert not machine.lease_seconds
+
+
+def test_device_that_waits_for_an_outcome_learns_of_a_promotion_within_300_seconds(start_machine):
+    world = World(SMALL_SPEC, log_format=2, round_seconds=10, min_window_rounds=8)
+    world.run_for(100)
+    ScriptedGateway(world)
+    machine = start_machine(world)
+    world.commit_round = lambda: None  # the submission stays undecided
+    for name in ("fetch", "probe", "gradient"):
+        serve_operation(machine, world, name)
+    assert machine.lease_seconds
+    promote_version(world, 5)
+    for _ in range(300):
+        world.run_for(1)
+        serve_operation(machine, world, "wait")
+    assert not machine.lease_seconds

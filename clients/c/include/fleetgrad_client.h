@@ -68,7 +68,7 @@ typedef enum {
     FG_OPERATION_PROBE,           /* Gets `probe`, which fg_client_submit_gradient needs. */
     FG_OPERATION_SUBMISSION,      /* Sends `state.submission` until `state.outcome` is terminal. */
     FG_OPERATION_ACKNOWLEDGEMENT, /* A poll that only fg_client_confirm_stop starts. */
-    FG_OPERATION_POLL,            /* Starts by itself, at most 200 s after the last served request. */
+    FG_OPERATION_POLL,            /* Starts by itself, at most 200 s after a served fetch or poll. */
     FG_OPERATION_ADDRESSES,       /* A poll that starts by itself when `address_list` is outdated. */
     FG_OPERATION_CERTIFICATE,     /* One request, which starts by itself: hourly, and after a silence. */
     FG_OPERATION_COUNT

@@ -60,7 +60,7 @@ int64_t fg_get_poll_time(const fg_client *client);
 /* Schedules the retry of the poll that is being sent, and returns the failover count of its replica. */
 size_t fg_record_poll(fg_client *client, int64_t now);
 
-/* Takes any reply. A served one postpones the next poll. */
+/* Takes any reply. A served one postpones the next poll, unless it answers a submission. */
 void fg_postpone_poll(fg_client *client, const fg_sent_request *sent, const fg_reply *reply, int64_t now);
 
 /* client_submission.c */

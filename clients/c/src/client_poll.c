@@ -49,7 +49,9 @@ void fg_postpone_poll(fg_client *client, const fg_sent_request *sent, const fg_r
     bool is_corrected = (reason == FG_REFUSAL_MALFORMED && sent->has_sections) ||
                         (reason == FG_REFUSAL_REPLAYED && reply->refusal_value > client->state.last_counter);
     if (reason == FG_SERVED && (sent->send_time >= client->poll_pass_time || client->poll_pass_time > now)) {
-        client->poll_pass_time = sent->send_time;
+        /* Only a request for a lease learns that a promotion withholds it. */
+        if (sent->operation != FG_OPERATION_SUBMISSION || client->poll_pass_time > now)
+            client->poll_pass_time = sent->send_time;
         client->poll_failover_count = sent->failover_count;
         client->poll_attempt_count = 0;
     } else if (is_corrected && sent->operation == FG_OPERATION_POLL && client->poll_attempt_count) {

@@ -8,3 +8,5 @@
   The stable policy of an earlier server key is now a base after a restart too.
 - **Cost:** up to 8 further writes per process, and the base and the parts on disk during a download.
 - **Test:** `test_stable_download_resumes`, `test_sessions_that_receive_few_parts_complete_a_download` and `test_stable_policy_of_an_earlier_key_is_the_base_after_a_reboot` in `tests/agent/test_acting_policy.py`.
+
+A model tester separately reported the earlier key's case as clients-7 (0.8.0), after `keys update-files`.
