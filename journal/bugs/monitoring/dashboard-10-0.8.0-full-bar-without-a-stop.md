@@ -4,7 +4,7 @@ A model tester saw a full green bar above "0 of 0 online devices have stopped" a
 
 **Cause.** The bar counted only online devices, and showed 0 of 0 as 1.
 
-**Fix.** The bar counts every device of the stop, so it is full only when none may act.
+**Fix.** The bar counts every device of the stop, so it is full only when none may act. The same page said "Acting devices 0", and now gives a range while leases are only presumed.
 
 **Cost.** The bar of a fleet with offline devices stays below the share in the sentence under it.
 

@@ -79,6 +79,7 @@ def test_bar_is_empty_after_a_restore_without_an_online_device(viewer, cluster, 
     assert page.get_attribute("#stop progress", "value") == "0"
     assert page.inner_text("#stop").startswith("None of its devices is online")
     assert "Offline devices that may still act: 8." in page.inner_text("#stop")
+    assert viewer.read_figure("Acting") == ["0 to 8", "8 may act, 8 unknown"]
 
 
 def test_stop_is_confirmed_only_with_its_offline_device_and_until_a_later_share(

@@ -77,10 +77,14 @@ function getCurrentActivities({ activity_counts: counts, starting_count: startin
 /** A replica of release 0.7.0 leaves `permitted_count` at 0. */
 const countPermitted = (counts) => Math.max(counts.permitted_count, counts.acting_count, counts.unstopped_count ?? 0);
 
+/** After a loss of records, an unknown device may have been acting, so the value is a range. */
 function describeActingDevices(rollout) {
   const counts = getCurrentActivities(rollout);
   const suffix = counts.unknown ? `, ${formatCount(counts.unknown)} unknown` : "";
-  return [formatCount(countActivities(counts, "stable", "latest_version", "older_version", "starting")), `${formatCount(countPermitted(rollout))} may act${suffix}`];
+  const minCount = countActivities(counts, "stable", "latest_version", "older_version", "starting");
+  const presumedCount = Math.max(rollout.presumed_unstopped_count, rollout.presumed_rolled_back_count);
+  const maxCount = minCount + Math.min(counts.unknown ?? 0, presumedCount);
+  return [formatCount(minCount) + (maxCount > minCount ? ` to ${formatCount(maxCount)}` : ""), `${formatCount(countPermitted(rollout))} may act${suffix}`];
 }
 
 const formatGain = (gain) => (gain === null ? "–" : `${gain < 0 ? "−" : "+"}${Math.abs(gain).toFixed(2)}`);
