@@ -70,6 +70,8 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
     config = load_replica_config(config_path)
     configure_logging(config.name, "supervisor")
     os.umask(0o077)
+    # By default, libc waits 5 s for a silent name server before it asks the next, and peers' probes time out.
+    os.environ.setdefault("RES_OPTIONS", "timeout:1 attempts:5")
     notify_socket_path = os.environ.pop("NOTIFY_SOCKET", "")  # etcd would send notifications of its own
     binary = await find_etcd_binary(config.listen_host)
     stop_requested = asyncio.Event()
