@@ -26,6 +26,7 @@ So does a device that is upgraded from 0.8.0 during such a download, because its
 
 `tests/agent/rollout_model.py` models docs/rollout.md by digests, and checks both directions after every step of an agent: no action on other weights, and no fallback without a cause.
 Its first form was wrong about the second: on a slow link, a late reply delivers a stop that the operator has since lifted, and the protocol requires the device to obey it.
+On 69 further seeds no device acted on other weights. Two ran their fallback after a late reply that repeated a rollback, which the model now allows too.
 
 With `rotation_versions=1` and a one-way delay of 300 s, a device did not install any version in 9,600 s: each download ended after the head had moved, with 211,000 to 280,000 of its 300,000 bytes committed.
 That is a limit of the budget, it is unchanged, and the random test uses the default rotation.

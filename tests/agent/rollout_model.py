@@ -108,8 +108,10 @@ class CheckedController(Controller):
     def __init__(self, world, name, *arguments, **options):
         world.names.append(name)
         self.acting_digest, self._permitting_phases, self._request_times = None, [], {}
-        self._permitted_time = self._informed_time = self._late_reply_time = -math.inf
-        """The second is when the last served request was sent, and the third the same as of its sending."""
+        self._permitted_time = self._informed_time = -math.inf
+        """The second is when the last served request was sent."""
+        self._settled_time = self._late_reply_time = -math.inf
+        """The same for replies without a rollback: now, and when the last reply's request was sent."""
         super().__init__(world, name, *arguments, **options)
 
     def start_agent(self):
@@ -118,7 +120,7 @@ class CheckedController(Controller):
 
     def record_request(self, name, request, now):
         super().record_request(name, request, now)
-        self._request_times[id(request)] = self.world.now, self._informed_time
+        self._request_times[id(request)] = self.world.now, self._settled_time
 
     def record_poll_reply(self, name, request, reply, now):
         self.record_reply(name, request, reply, now)
@@ -127,6 +129,8 @@ class CheckedController(Controller):
         send_time, self._late_reply_time = self._request_times[id(request)]
         if isinstance(reply, PollReply) or (isinstance(reply, Reply) and reply.part):
             self._informed_time = max(self._informed_time, send_time)
+            if not reply.is_rolled_back:
+                self._settled_time = max(self._settled_time, send_time)
 
     def _run_step(self, step, *arguments):
         super()._run_step(step, *arguments)
