@@ -12,11 +12,18 @@ The wait compared two counts of the whole fleet. Either could change for other r
 |---|---|
 | Rows whose `stop_index` is at least the command's index | The steps of another ramp and later stops count too |
 | A list of the devices, taken at the command | State for each waiting client, which a failover loses |
-| **Each row names the command that stopped or scheduled it, and the last one that changed the schedule** | Any replica can answer. A stop that takes over a ramp completes both waits |
+| Each row names the first and the last command that stopped or scheduled it | A command between them loses its devices, and succeeds with 0 of 0 (stop-2) |
+| The command's labels and share alone | `--keep-labels` depends on the shares at the command, and `rollout show --wait` knows neither |
+| **Each row names the last two such commands** | Any replica can answer. A row whose two commands are both later counts against the wait, and never for it |
 
-Only the command's own devices count as stopped, but every unstopped device with its labels is pending. A repeated command thus waits for all that remain online.
+Only the command's own devices count as stopped, but a device with its labels that has yet to acknowledge an earlier stop is pending. A repeated command thus waits for all that remain online.
 I considered letting it inherit the previous stop. That is limits-2 again, if the previous stop was of other devices.
 The log has no ID of a command, so a revocation or enrolment continues the previous one's stop if that had at least 1,000 devices and is under 30 s old.
+A `rollout set` has one entry for each spelling, so a wait names a range of entries. For `rollout show --wait`, the table infers each entry's labels from the change of the rollout,
+and joins consecutive entries that only add a spelling. If the labels are unknown, it awaits every earlier stop's devices.
+
+`tests/server/devices/test_wait_invariant.py` compares the counts of each command with a model that keeps its devices. It found that my first version counted the devices
+which a command's own rising ramp admits as resumed.
 
 ## Silence
 

@@ -136,6 +136,22 @@ def test_share_of_a_label_applies_to_each_spelling_and_no_new_spelling_escapes(c
     cluster.run_command("agents", "enrol", path)
 
 
+@pytest.mark.parametrize(("label_fraction", "fleet_fraction"), [(0, 0), (0.5, 0.05)])
+def test_new_spelling_is_refused_while_the_fleet_has_a_lower_share(cluster, label_fraction, fleet_fraction):
+    enrol_devices(cluster, {"a": "north"})
+    cluster.run_command("rollout", "set", label_fraction, "--label", "site=north")
+    cluster.run_command("rollout", "set", fleet_fraction, "--keep-labels")
+    with pytest.raises(InputError, match="'b' has the labels site=North, and would escape the share"):
+        cluster.run_command("agents", "enrol", cluster.write_devices({"b": "North"}))
+
+
+def test_spelling_that_no_device_has_leaves_no_ramp(cluster):
+    enrol_devices(cluster, {"a": "North"})
+    cluster.run_command("rollout", "set", 0, "--label", "site=north", "--ramp-seconds", 600)
+    assert [ramp.labels for ramp in cluster.archive.state.rollout.ramps] == [{"site": "North"}]
+    assert list_fractions(cluster, "north", "North") == [0, 0]
+
+
 def test_mistyped_label_fails_after_a_stop_and_before_any_other_change(cluster):
     enrol_devices(cluster, {"a": "north"})
     head_index = cluster.archive.head_index

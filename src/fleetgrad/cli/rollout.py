@@ -1,6 +1,5 @@
 """`fleetgrad rollout`: choose which devices act on the policy."""
 
-import time
 from datetime import datetime
 from itertools import pairwise
 from pathlib import Path
@@ -67,7 +66,8 @@ def _describe_rollout(summary: RolloutSummary, as_json: bool) -> dict[str, Any]:
         }
         if summary.stop:
             document["stop"] = msgspec.structs.asdict(summary.stop)
-            del document["stop"]["unix_time"]
+            for name in ("unix_time", "labels", "last_entry_index"):
+                del document["stop"][name]
         document["shares"] = [_create_row(s, labels=s.labels, fraction=s.fraction) for s in summary.shares]
         document["labels"] = [_create_row(row, label=f"{row.key}={row.value}") for row in summary.labels]
     return _create_row(summary, fraction=summary.fraction) | document
@@ -91,16 +91,15 @@ def set_rollout(
 ) -> None:
     """Commit the share of devices that acts on the policy. The others are the control group."""
     with confirm_changes(directory) as client:
+        labels = parse_labels(label)
         spellings = set_label_share(
-            client, fraction, parse_labels(label), keeps_label_shares, reason, ramp_seconds, _print_warning
+            client, fraction, labels, keeps_label_shares, reason, ramp_seconds, _print_warning
         )
         document: dict[str, Any] = {"entry_index": max(spellings)}
         if wait_share is not None:
-            start_time, remaining_seconds = time.monotonic(), timeout_seconds
-            for entry_index, labels in spellings.items():
-                summary = wait_for_stop(client, wait_share, remaining_seconds, entry_index, labels)
-                if timeout_seconds:
-                    remaining_seconds = max(round(start_time + timeout_seconds - time.monotonic()), 0)
+            summary = wait_for_stop(
+                client, wait_share, timeout_seconds, min(spellings), labels, max(spellings)
+            )
             document |= _describe_rollout(summary, as_json)
         else:
             try:

@@ -83,7 +83,7 @@ def _read_summary(client: AdminClient, request: SummarizeRollout) -> RolloutSumm
         return client.send_request(request, RolloutSummary, timeout_seconds=0)
     except InputError:  # a replica of release 0.8.0 counts only the last stop
         summary = client.summarize_rollout(timeout_seconds=0)
-        if summary.stop and summary.stop.entry_index != request.stop_index:
+        if summary.stop and summary.stop.entry_index not in (request.stop_index, request.last_stop_index):
             summary.stop = replace(summary.stop, stopped_count=0)
         return summary
 
@@ -94,6 +94,7 @@ def wait_for_stop(
     timeout_seconds: float | None,
     entry_index: int = 0,
     labels: dict[str, str] | None = None,
+    last_entry_index: int = 0,
 ) -> RolloutSummary:
     """Wait for the command at `entry_index`, by default the last stop. Print the progress on standard error.
 
@@ -101,13 +102,15 @@ def wait_for_stop(
     """
     start_time, print_time, printed_text = time.monotonic(), -math.inf, ""
     deadline = math.inf if timeout_seconds is None else start_time + timeout_seconds
-    request = SummarizeRollout(stop_index=entry_index, stop_labels=labels)
+    request = SummarizeRollout(stop_index=entry_index, stop_labels=labels, last_stop_index=last_entry_index)
     while True:
         request_time, stop = time.monotonic(), None
         try:
             summary = _read_summary(client, request)
             stop = summary.stop or StopProgress(0, 0.0)
-            request.stop_index, text = request.stop_index or stop.entry_index, _format_progress(stop, summary)
+            if not request.stop_index:
+                request = SummarizeRollout(None, stop.entry_index, stop.labels, stop.last_entry_index)
+            text = _format_progress(stop, summary)
         except UnavailableError as error:
             text = f"the counts are unavailable: {error}"
         now = time.monotonic()

@@ -8,7 +8,7 @@ from fleetgrad.cli import stop_wait
 from fleetgrad.coordinator.entries import FormatUpgrade, Revocation
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.devices import permissions
-from fleetgrad.server.devices.stop_progress import StopSelection
+from fleetgrad.server.devices.commands import StopSelection
 from tests.server.devices.harness import Cluster
 
 NORTH, HOSPITALS, SOUTH = range(20), [20], [21, 22, 23]
@@ -35,8 +35,8 @@ class Fleet(Cluster):
         self.summarize_rollout()
 
     def send_request(self, request, result_type, timeout_seconds):
-        selection = StopSelection(request.stop_index, request.stop_labels) if request.stop_index else None
-        return self.summarize_rollout(selection)
+        selection = StopSelection(request.stop_index, request.stop_labels, request.last_stop_index)
+        return self.summarize_rollout(selection if request.stop_index else None)
 
     def wait_for_stop(self, entry_index=0, labels=None, timeout_seconds=0):
         return stop_wait.wait_for_stop(self, 0.95, timeout_seconds, entry_index, labels).stop
@@ -153,3 +153,57 @@ def test_first_device_after_an_outage_is_no_success(fleet):
         fleet.wait_for_stop(index, {})
     fleet.poll_devices(range(23))
     assert fleet.wait_for_stop(index, {}).stopped_count == 23
+
+
+def test_ramp_that_is_shortened_twice_keeps_the_devices_of_each_wait(fleet):
+    indexes = [fleet.set_share(0.0, seconds) for seconds in (7200, 3600, 1800, 900)]
+    for index in indexes:
+        with pytest.raises(FleetgradError, match="0 of 24 online devices"):
+            fleet.wait_for_stop(index, {})
+
+
+def test_acknowledgement_counts_although_the_device_missed_an_earlier_stop(fleet):
+    index = [fleet.set_share(fraction) for fraction in (0.0, 1.0, 0.0)][-1]
+    fleet.poll_devices(range(23))
+    fleet.set_share(0.0, labels={"group": "south"})
+    assert fleet.wait_for_stop(index, {}).stopped_count == 23
+
+
+@pytest.mark.parametrize("ramp_seconds", [0, 600])
+def test_spellings_of_a_label_are_one_stop(fleet, ramp_seconds):
+    fleet.set_labels([19], group="North")
+    fleet.set_share(0.0, labels={"group": "south"})
+    for spelling in ("north", "North"):
+        fleet.set_share(0.0, ramp_seconds, {"group": spelling})
+    with pytest.raises(FleetgradError, match="0 of 20 online devices"):
+        fleet.wait_for_stop()
+    for spelling in ("north", "North") if ramp_seconds else ():
+        fleet.set_share(0.0, labels={"group": spelling})
+    fleet.poll_devices(range(19))
+    assert fleet.wait_for_stop().stopped_count == 19
+
+
+@pytest.mark.parametrize("has_leases", [False, True])
+def test_ramp_that_has_reached_no_device_is_no_success(fleet, has_leases):
+    fleet.set_share(float(has_leases))
+    fleet.poll_devices(range(24))
+    for _ in range(7 * has_leases):
+        fleet.coordinator.now += 100
+        fleet.pass_time(40)
+    fleet.set_share(1.0)
+    index = fleet.set_share(0.0, 3600)
+    with pytest.raises(FleetgradError, match="24 offline devices" if has_leases else "yet to reach 24"):
+        fleet.wait_for_stop(index, {})
+
+
+def test_last_stop_does_not_await_the_devices_of_an_earlier_one(fleet):
+    fleet.set_share(0.0, labels={"group": "north"})
+    fleet.coordinator.commit(Revocation([24]))
+    fleet.poll_devices([23])
+    assert fleet.wait_for_stop().expected_count == 1
+
+
+def test_repeated_stop_that_is_cancelled_is_no_success(fleet):
+    index = [fleet.set_share(fraction) for fraction in (0.0, 0.0, 1.0)][1]
+    with pytest.raises(FleetgradError, match="a later command lets 24 act"):
+        fleet.wait_for_stop(index, {}, None)

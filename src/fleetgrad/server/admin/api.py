@@ -149,6 +149,8 @@ class SummarizeRollout(_Request, omit_defaults=True):
     """The command whose progress is counted, or 0 for the last stop."""
     stop_labels: Annotated[dict[str, str], msgspec.Meta(max_length=MAX_LABEL_COUNT)] | None = None
     """Those of that command, if it is a `rollout set`."""
+    last_stop_index: Annotated[int, msgspec.Meta(ge=0)] = 0
+    """Of that command's last entry, if it has one for each spelling of its labels."""
 
 
 class HasLabelledDevice(_Request):

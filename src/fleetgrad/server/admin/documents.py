@@ -208,14 +208,18 @@ class StopProgress(msgspec.Struct):
     """The online devices whose lease this command ended, and that have acknowledged it."""
     online_unstopped_count: int = 0
     offline_unstopped_count: int = 0
-    """Together, its selected devices in `unstopped_count` or `rolled_back_count`, whatever stopped them."""
+    """Together, its selected devices in `unstopped_count` or `rolled_back_count`, whatever stopped them.
+    The offline ones include those with a lease that its ramp has yet to stop."""
     scheduled_count: int = 0
-    """The online devices with a lease that its ramp has yet to stop."""
+    """The online devices that its ramp has yet to stop."""
     offline_stopped_count: int = 0
     silent_count: int = 0
     """The offline devices that may still act, and were online at the command or later."""
     resumed_count: int = 0
     """Its devices that a later command has put back into the rollout, or kept there."""
+    labels: dict[str, str] | None = None
+    last_entry_index: int = 0
+    """With `entry_index`, they identify a `rollout set`."""
 
     @property
     def expected_count(self) -> int:

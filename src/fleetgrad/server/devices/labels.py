@@ -31,10 +31,12 @@ def hash_label(label: Label) -> int:
 
 
 def match_labels(label_hashes: list[Column], row_count: int, labels: dict[str, str]) -> BoolArray:
-    """Return which rows have all of `labels`."""
+    """Return which rows have all of `labels`, in any spelling."""
     has_labels = np.ones(row_count, bool)
     for label_hash in map(hash_label, labels.items()):
-        has_labels &= np.any([hashes == label_hash for hashes in label_hashes], axis=0)
+        has_labels &= np.any(
+            [(hashes ^ np.uint64(label_hash)) >> SPELLING_BITS == 0 for hashes in label_hashes], axis=0
+        )
     return has_labels
 
 

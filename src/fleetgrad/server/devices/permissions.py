@@ -35,6 +35,7 @@ from fleetgrad.coordinator.stops import PermissionChange
 from fleetgrad.protocol.messages import LEASE_SECONDS
 from fleetgrad.server.admin.changes.devices import compute_agent_ids
 from fleetgrad.server.devices.columns import Column, Columns, Rows, iterate_chunks, map_chunks
+from fleetgrad.server.devices.commands import ShareCommand, StopSelection, add_share_entry
 from fleetgrad.server.devices.labels import hash_label
 from fleetgrad.server.devices.shares import STEP_BITS, ShareMatcher
 from fleetgrad.storage.archive import Archive
@@ -61,8 +62,8 @@ _DTYPES = {
     "stop_index": "<u4",  # of the last period that has ended
     "first_start_index": "<u4",
     "previous_stop_index": "<u4",  # of the period before `start_index`
-    # The command that ended its last period or scheduled the end, and the last one that changed the schedule.
-    "first_command_index": "<u4",
+    # The last two commands that ended one of its periods, scheduled that, or revoked it.
+    "previous_command_index": "<u4",
     "last_command_index": "<u4",
 }
 
@@ -131,8 +132,10 @@ class LogSummary(msgspec.Struct):
     unsampled_lease_seconds: int = 0
     """The longest earlier setting since the last sample."""
     max_lease_seconds: int = LEASE_SECONDS
-    stop_index: int = 0
-    """Of the last command that stopped a device, or scheduled that. A ramp's step is no command."""
+    stop: StopSelection = StopSelection(0)
+    """The last command that stopped a device, or scheduled that. A ramp's step is no command."""
+    share_command: ShareCommand | None = None
+    """The last `rollout set`."""
     stop_unix_time: float = 0.0
     batch_unix_time: float = -math.inf
     """Of the last entry of that command, if it may have a further one."""
@@ -220,10 +223,11 @@ class Permissions:
     def apply_entry(self, archive: Archive, entry: Entry) -> None:
         log, body = self.log, entry.body
         is_stop, command_index, batch_size = isinstance(body, Revocation | Rollback), entry.index, 0
+        selection = StopSelection(entry.index)
         if isinstance(body, Enrolment | Revocation):
             batch_size = len(body.devices if isinstance(body, Enrolment) else body.agent_indexes)
             if 0 <= entry.unix_time - log.batch_unix_time < _MAX_BATCH_INTERVAL_SECONDS:
-                command_index = log.stop_index
+                command_index = log.stop.entry_index
         if entry.unix_time - log.head_unix_time > log.max_interval_seconds:
             log.outage_times = log.head_unix_time, entry.unix_time
         log.head_unix_time = entry.unix_time
@@ -240,7 +244,12 @@ class Permissions:
             case _ if isinstance(body, RolloutEntry) and body.is_ramp_step:
                 self._apply_step(apply_rollout_entry(log.rollout, body), entry.index)
             case _ if isinstance(body, RolloutEntry):
-                is_stop = self._set_rollout(apply_rollout_entry(log.rollout, body), entry.index)
+                rollout = apply_rollout_entry(log.rollout, body)
+                log.share_command = add_share_entry(log.share_command, log.rollout, rollout, entry.index)
+                selection = StopSelection(
+                    log.share_command.first_index, log.share_command.spellings[0], entry.index
+                )
+                is_stop = self._set_rollout(rollout, entry.index)
             case Enrolment():
                 is_stop = self._enrol_devices(archive, body, entry.index, command_index)
             case Revocation():
@@ -248,6 +257,7 @@ class Permissions:
                 rows = rows[self.columns["revocation_index"][rows] == 0]
                 self.columns["revocation_index"][rows] = entry.index
                 self._update_periods(rows, entry.index, command_index)
+                self._record_commands(rows, np.full(len(rows), command_index))
             case FirmwareRecord():
                 releases = np.array(body.releases, np.uint32)
                 np.maximum.at(self.columns["logged_release"], body.agent_indexes, releases)
@@ -262,7 +272,7 @@ class Permissions:
         if is_stop:
             log.batch_unix_time = entry.unix_time if batch_size >= _MIN_BATCH_DEVICE_COUNT else -math.inf
             if command_index == entry.index:
-                log.stop_index, log.stop_unix_time = entry.index, entry.unix_time
+                log.stop, log.stop_unix_time = selection, entry.unix_time
         if entry.is_restore:
             log.restore_index, log.restored_count = entry.index, log.device_count
             log.may_lack_enrolments = self._may_lack_enrolments() or not (
@@ -359,6 +369,15 @@ class Permissions:
         columns["previous_stop_index"][rows] = columns["stop_index"][rows]
         columns["start_index"][rows] = index
 
+    def _record_commands(self, rows: IntArray, command_indexes: IntArray) -> None:
+        """A command that a row drops is never later than its `previous_command_index`."""
+        previous_indexes, last_indexes = (self.columns[f"{n}_command_index"] for n in ("previous", "last"))
+        changed_rows = rows[last_indexes[rows] != command_indexes]
+        previous_indexes[changed_rows] = np.maximum(
+            previous_indexes[changed_rows], last_indexes[changed_rows]
+        )
+        last_indexes[rows] = command_indexes
+
     def _update_periods(self, rows: Rows, index: int, command_index: int) -> bool:
         """Return True if the command at `command_index` stops one of `rows`, now or during its ramp."""
         columns = self.columns
@@ -366,7 +385,6 @@ class Permissions:
         if not len(row_indexes):
             return False
         was_in_rollout = columns["start_index"][rows] > columns["stop_index"][rows]
-        was_scheduled = was_in_rollout & (columns["step_key"][rows] > 0)
         columns["share_index"][rows], is_in_rollout, step_keys = self._matcher.match_devices(
             self.list_label_hashes(rows), columns["threshold"][rows]
         )
@@ -387,7 +405,5 @@ class Permissions:
         self._toggle_periods(row_indexes[is_in_rollout != was_in_rollout], index)
 
         is_leaving = np.where(is_in_rollout, step_keys > 0, was_in_rollout)
-        is_first = is_leaving & ~was_scheduled
-        columns["first_command_index"][row_indexes[is_first]] = command_indexes[is_first]
-        columns["last_command_index"][row_indexes[is_leaving]] = command_indexes[is_leaving]
+        self._record_commands(row_indexes[is_leaving], command_indexes[is_leaving])
         return bool((command_indexes[is_leaving] == command_index).any())

@@ -1,31 +1,45 @@
 """How far one command's stop has come.
 
-Invariant: only the devices that this command stopped count as stopped, and no device that was online at the
-command or later leaves the counts by its silence.
-"""
+A command's own devices are those whose period it ended or scheduled to end. It also awaits the devices with
+its labels that had yet to acknowledge an earlier stop.
 
-from typing import NamedTuple
+Invariant: each of these devices that may hold a lease counts against the command, whatever other commands do
+and however long it is silent. Only an own device counts for it, by an acknowledgement that ended a lease.
+A device that may be one of them, but is not known to be, counts only against it.
+"""
 
 import numpy as np
 
 from fleetgrad.arrays import BoolArray
 from fleetgrad.coordinator.stops import FIRST_POLL_RELEASE
+from fleetgrad.server.devices.commands import StopSelection
 from fleetgrad.server.devices.labels import match_labels
 from fleetgrad.server.devices.leases import DeviceStates, TableView
 
 _MIN_POLL_RELEASE = int.from_bytes(FIRST_POLL_RELEASE)
 
 
-class StopSelection(NamedTuple):
-    entry_index: int
-    labels: dict[str, str] | None = None
-    """Those of a `rollout set`. Without them, every unstopped or rolled-back device is pending."""
-
-
-def _find_own_devices(view: TableView, rows: slice, entry_index: int) -> BoolArray:
-    columns = view.permissions.columns
-    is_own = columns["first_command_index"][rows] == entry_index
-    return np.asarray(is_own | (columns["last_command_index"][rows] == entry_index))
+def _select_devices(
+    view: TableView, rows: slice, states: DeviceStates, selection: StopSelection
+) -> tuple[BoolArray, BoolArray]:
+    """Return the devices that are known to be the command's own, and all that it may await."""
+    columns, (first_index, labels, last_index) = view.permissions.columns, selection
+    has_labels = match_labels(view.permissions.list_label_hashes(rows), rows.stop - rows.start, labels or {})
+    is_own = np.zeros_like(has_labels)
+    for name in ("previous_command_index", "last_command_index"):
+        indexes = columns[name][rows]
+        is_own |= (indexes == first_index) | (has_labels & (indexes > first_index) & (indexes <= last_index))
+    may_be_awaited = columns["previous_command_index"][rows] > first_index  # later commands displaced it
+    if labels is not None:
+        may_be_awaited |= states.is_unstopped & (columns["stop_index"][rows] <= first_index)
+    last_command, end_index = view.permissions.log.share_command, max(first_index, last_index)
+    if (
+        labels is not None and last_command and last_command.last_index > end_index
+    ):  # it may have undone a stop
+        may_be_awaited |= (columns["start_index"][rows] > end_index) & (
+            view.records["acknowledged_index"][rows] < columns["previous_stop_index"][rows]
+        )
+    return is_own, is_own | (has_labels & may_be_awaited)
 
 
 def count_devices(
@@ -43,36 +57,39 @@ def count_devices(
     was_online = has_report & (report_times > min_times - max(view.unix_time - unix_time, 0))
     was_online |= is_online | (records["report_index"][rows] >= selection.entry_index)
 
-    is_pending = states.is_unstopped | states.is_rolled_back
-    if selection.labels is not None:
-        label_hashes = view.permissions.list_label_hashes(rows)
-        is_pending = states.is_unstopped & match_labels(label_hashes, len(is_pending), selection.labels)
-    is_own = _find_own_devices(view, rows, selection.entry_index)
-    is_pending |= is_own & states.is_unstopped  # also with other labels since
-    is_acting = is_own & states.is_in_rollout & states.is_permitted & ~is_pending
-    is_scheduled = is_acting & (columns["step_key"][rows] > 0)
+    is_own, is_awaited = _select_devices(view, rows, states, selection)
+    is_pending = is_awaited & states.is_unstopped
+    if selection.labels is None and selection.entry_index <= log.rollback_index:
+        is_pending |= states.is_rolled_back
+    is_in_rollout = is_awaited & states.is_in_rollout & ~is_pending
+    is_leaving = columns["step_key"][rows] > 0
+    is_scheduled = (
+        is_in_rollout & is_leaving & (states.is_permitted | is_online)
+    )  # its next poll gets a lease
 
     grant_indexes, acknowledged_indexes = records["grant_index"][rows], records["acknowledged_index"][rows]
+    stop_indexes = columns["stop_index"][rows]
     is_stopped = (
         is_own
         & ~states.is_in_rollout
-        & (grant_indexes >= columns["previous_stop_index"][rows])
-        & (acknowledged_indexes >= columns["stop_index"][rows])
+        & (stop_indexes >= selection.entry_index)
+        & (grant_indexes >= np.minimum(columns["previous_stop_index"][rows], records["released_index"][rows]))
+        & (acknowledged_indexes >= stop_indexes)
     )
     if selection.entry_index == log.rollback_index:
         is_stopped = (
             (~records["inverted_first_grant_index"][rows] < log.rollback_index)
-            & (grant_indexes >= columns["stop_index"][rows])
+            & (grant_indexes >= stop_indexes)
             & (acknowledged_indexes >= log.rollback_index)
         )
     is_stopped &= (grant_indexes >= max(log.expiry.expired_index, 1)) & ~is_pending
     groups = {
         "stopped_count": is_stopped & is_online,
         "online_unstopped_count": is_pending & is_online,
-        "offline_unstopped_count": is_pending & ~is_online,
+        "offline_unstopped_count": (is_pending | is_scheduled) & ~is_online,
         "scheduled_count": is_scheduled & is_online,
         "offline_stopped_count": is_stopped & ~is_online,
         "silent_count": (is_pending | is_scheduled) & was_online & ~is_online,
-        "resumed_count": is_acting & ~is_scheduled & was_online,
+        "resumed_count": is_in_rollout & ~is_leaving & states.is_permitted,
     }
     return {name: int(np.count_nonzero(group)) for name, group in groups.items()}

@@ -18,10 +18,11 @@ from fleetgrad.server.admin import documents
 from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.monitoring.round_statistics import MAX_REPORTED_LABEL_COUNT, LabelCensus
 from fleetgrad.server.devices.columns import Column, map_chunks
+from fleetgrad.server.devices.commands import StopSelection
 from fleetgrad.server.devices.labels import HashIndex, Label, hash_label
 from fleetgrad.server.devices.leases import MIN_ROLLOUT_RELEASE, DeviceStates, TableView, classify_devices
 from fleetgrad.server.devices.shares import list_shares
-from fleetgrad.server.devices.stop_progress import StopSelection, count_devices
+from fleetgrad.server.devices.stop_progress import count_devices
 from fleetgrad.storage.archive import Archive
 
 _MAX_RELEASE_COUNT = 20
@@ -157,11 +158,11 @@ def create_label_census(view: TableView, summary: documents.RolloutSummary) -> L
     return LabelCensus(device_counts, count_labels)
 
 
-def _get_command_time(archive: Archive, view: TableView, entry_index: int) -> float:
-    log = view.permissions.log
+def _get_command_time(archive: Archive, view: TableView, selection: StopSelection) -> float:
+    log, entry_index = view.permissions.log, max(selection.entry_index, selection.last_entry_index)
     if entry_index > min(log.head_index, archive.head_index):
         raise UnavailableError(f"the device table has yet to reach entry_index={entry_index}")
-    return archive.entries.read_entry(entry_index).unix_time
+    return archive.entries.read_entry(selection.entry_index).unix_time
 
 
 def summarize_rollout(
@@ -174,8 +175,8 @@ def summarize_rollout(
         np.zeros((n, _KIND_COUNT), np.int64) for n in (len(shares), len(labels) + 1)
     )
     totals, releases, release_counts = Counter[str](), [], []
-    stop_time = _get_command_time(archive, view, selection.entry_index) if selection else log.stop_unix_time
-    selection, stop_counts = selection or StopSelection(log.stop_index), Counter[str]()
+    stop_time = _get_command_time(archive, view, selection) if selection else log.stop_unix_time
+    selection, stop_counts = selection or log.stop, Counter[str]()
     stable_policy, group_counts = archive.state.stable_policy, np.zeros(len(PolicyGroup), np.int64)
     lock, has_stop = threading.Lock(), selection.entry_index > 0
 
@@ -227,7 +228,15 @@ def summarize_rollout(
         totals["presumed_unstopped"],
         totals["presumed_rolled_back"],
         view.incomplete_replicas,
-        documents.StopProgress(selection.entry_index, stop_time, **stop_counts) if has_stop else None,
+        documents.StopProgress(
+            selection.entry_index,
+            stop_time,
+            labels=selection.labels,
+            last_entry_index=selection.last_entry_index,
+            **stop_counts,
+        )
+        if has_stop
+        else None,
         [
             documents.RampProgress(ramp.labels, ramp.fraction, ramp.seconds, ramp.progress)
             for ramp in list_effective_ramps(log.rollout)

@@ -192,19 +192,27 @@ class DeviceTable:
         self.permissions.log.apply_expired_leases(self._expired_leases)
 
     def _apply_entry(self, archive: Archive, entry: Entry) -> None:
-        if isinstance(entry.body, RolloutEntry) and not entry.body.is_ramp_step:
+        is_command = isinstance(entry.body, RolloutEntry) and not entry.body.is_ramp_step
+        if is_command:
             self._record_released_stops()
         with self._permissions_lock:
             self._is_applying_entry = True
             self.permissions.apply_entry(archive, entry)
             self.records.reserve_rows(self.permissions.columns.row_count)
             self._is_applying_entry = False
+        if is_command:
+            self._record_released_stops()
 
     def _record_released_stops(self) -> None:
-        """Keep each acknowledged stop: a device without a later grant need not acknowledge the next."""
+        """Keep each acknowledged stop: a device without a later grant need not acknowledge the next.
+
+        A stop is omitted while it lasts, so that `released_index` shows whether that stop ended a lease.
+        """
+        columns, records = self.permissions.columns, self.records.columns
         for rows in iterate_chunks(1, self.permissions.log.device_count + 1):
-            indexes = find_released_indexes(self.permissions, self.records.columns, rows)
-            offsets = np.flatnonzero(indexes > self.records.columns["released_index"][rows])
+            indexes = find_released_indexes(self.permissions, records, rows)
+            is_past = (indexes < columns["start_index"][rows]) | (columns["step_key"][rows] > 0)
+            offsets = np.flatnonzero(is_past & (indexes > records["released_index"][rows]))
             self.records.raise_values("released_index", rows.start + offsets, indexes[offsets])
 
     def merge_contacts(self) -> None:

@@ -11,7 +11,7 @@ from fleetgrad.errors import InputError
 
 
 def check_label_spellings(rollout: Rollout | None, devices: Iterable[Device]) -> None:
-    """Raises InputError if a device would have a lower share if spelling did not matter."""
+    """Raises InputError if a spelling exempts a device from a share below 1, now or after a later command."""
     if not (rollout and rollout.label_shares):
         return
     shares = [(fold_labels(share.labels), share) for share in rollout.label_shares]
@@ -29,8 +29,13 @@ def check_label_spellings(rollout: Rollout | None, devices: Iterable[Device]) ->
             continue
         checked_labels.add(labels)
         folded_labels = fold_labels(dict(labels))
-        share = next((share for share_labels, share in shares if share_labels <= folded_labels), None)
-        if share and share.fraction < find_share(rollout, device.labels).fraction:
+        matches = [(key, share) for key, share in shares if key <= folded_labels]
+        exact_fractions = {key: s.fraction for key, s in reversed(matches) if s.labels.items() <= labels}
+        escaped_shares = [s for key, s in matches if s.fraction < exact_fractions.get(key, 1)]
+        escaped_shares += [
+            s for _, s in matches[:1] if s.fraction < find_share(rollout, device.labels).fraction
+        ]
+        if share := next(iter(escaped_shares), None):
             raise InputError(
                 f"name={device.name!r} has the labels {format_labels(dict(labels))}, and would escape the "
                 f"share {share.fraction:g} of {format_labels(share.labels)}; use that spelling"

@@ -32,15 +32,15 @@ def set_label_share(
     read_index = client.get_read_index() if fraction else client.get_head_index()
     results: dict[int, dict[str, str]] = {}
 
-    def commit_share(spelling: dict[str, str]) -> None:
+    def commit_share(spelling: dict[str, str], ends_ramp: bool = False) -> None:
         nonlocal read_index
-        if spelling not in results.values():
+        if ends_ramp or spelling not in results.values():
             result = client.set_rollout(
                 fraction,
                 spelling,
                 keeps_label_shares,
                 reason,
-                ramp_seconds=ramp_seconds,
+                ramp_seconds=0 if ends_ramp else ramp_seconds,
                 read_index=read_index,
             )
             read_index = result.head_index
@@ -51,11 +51,13 @@ def set_label_share(
         commit_share(labels)
     if not labels:
         return results
-    has_device = False
+    has_device, has_unused_ramp = False, bool(results and ramp_seconds)
     try:
         for spelling in client.iterate_label_spellings(labels):
-            has_device = True
+            has_device, has_unused_ramp = True, has_unused_ramp and spelling != labels
             commit_share(spelling)
+        if has_unused_ramp:  # it selects no device, but would count towards `MAX_RAMP_COUNT`
+            commit_share(labels, ends_ramp=True)
         for spelling in _list_share_spellings(rollout, labels) if rollout else ():
             if has_device or (spelling == labels and not results):  # the latter ends a mistyped exclusion
                 has_device = True

@@ -16,9 +16,9 @@ from fleetgrad.server.admin.queries.device_queries import find_devices_by_index,
 from fleetgrad.server.admin.queries.reader import ArchiveReader
 from fleetgrad.server.admin.queries.suspects import list_suspects
 from fleetgrad.server.devices import key_reach, queries
+from fleetgrad.server.devices.commands import StopSelection
 from fleetgrad.server.devices.leases import TableView
 from fleetgrad.server.devices.service import DeviceService
-from fleetgrad.server.devices.stop_progress import StopSelection
 from fleetgrad.server.devices.summary import summarize_rollout
 from fleetgrad.storage.archive import Archive
 
@@ -121,8 +121,10 @@ async def answer_device_request(
             raise InputError(f"the fleet has over {max_count} devices; `rollout show` counts them")
         if max_count is not None:  # `rollout set` is waiting, and does not need the counts
             await service.search_labels(lambda _: None, _OPTIONAL_COUNT_TIMEOUT_SECONDS)
-        stop = StopSelection(request.stop_index, request.stop_labels) if request.stop_index else None
-        return await service.run_query(partial(summarize_rollout, selection=stop))
+        stop = StopSelection(request.stop_index, request.stop_labels, request.last_stop_index)
+        return await service.run_query(
+            partial(summarize_rollout, selection=stop if stop.entry_index else None)
+        )
     if isinstance(request, api.HasLabelledDevice):
         return await _has_labelled_device(reader, service, request.labels)
     if isinstance(request, api.ListRolloutDevices):
