@@ -20,6 +20,7 @@ from fleetgrad.coordinator.entries import (
     RestoreKind,
     Revocation,
 )
+from fleetgrad.coordinator.ramps import MAX_RAMP_COUNT
 from fleetgrad.coordinator.rollout import may_device_act
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.devices import checkpoints, columns, contact_ring, permissions, shares, table
@@ -61,7 +62,8 @@ class Model:
         rng, cluster, choice = self.rng, self.cluster, self.rng.random()
         if choice < 0.4:
             fraction, labels = rng.choice([0, 0, 0.3, 0.7, 1, 1]), self.choose_labels(0.3)
-            cluster.set_share(fraction, rng.choice([0, 3, 8]), labels, rng.random() < 0.3)
+            seconds = rng.choice([0, 3, 8]) * (len(cluster.list_running_ramps()) < MAX_RAMP_COUNT)
+            cluster.set_share(fraction, seconds, labels, rng.random() < 0.3)
         elif choice < 0.55:
             indexes = rng.sample(range(len(cluster.clients)), 8)
             cluster.set_labels(indexes, **self.choose_labels(0.8))
