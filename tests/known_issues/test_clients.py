@@ -5,6 +5,7 @@ import itertools
 
 import pytest
 
+from fleetgrad.coordinator.entries import Revocation
 from tests.agent import test_lease
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
 from tests.agent.test_budget import restart_with_unanswered_fetches_on_a_full_disk
@@ -72,3 +73,18 @@ def test_boots_of_600_seconds_on_a_full_disk_use_a_quarter_of_a_small_budget(has
         device.start_agent()
         world.run_for(600)
     assert device.sum_bytes() > 30_000 / 4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="recorded-8a: no disk or log has the revocation"
+)
+def test_revocation_on_a_read_only_disk_outlasts_a_reboot_and_a_fork():
+    world = World(SMALL_SPEC)
+    device = Controller(world, store=FailingStore())
+    world.run_until(lambda: may_act(device), 60)
+    device.store.error_number = errno.EROFS
+    world.commit_entry(Revocation([device.agent_index]))
+    world.run_until(lambda: not may_act(device), HOUR)
+    rebooted = Controller(World(SMALL_SPEC), store=device.store)
+    rebooted.world.run_for(HOUR)
+    assert not may_act(rebooted)

@@ -5,6 +5,6 @@ A model tester saw each once. One status 409 on the fence failed the takeover, a
 **Fix.** A write is repeated after a concurrent one has failed. Errors omit a URL's user information, the secret key and the session token.
 Of outside-14 (0.8.0), the unit now has `OOMPolicy=continue` and advises an optional path, and the manual forbids archive classes and applies the manifest on the server; none of that was run.
 
-**Open.** A store that answers 403 for a missing key still passes `cluster init`.
+**Open.** A store that answers 403 for a missing key still passes `cluster init`. No fix was attempted; the one to try is to read a missing key at creation. Its expected failure is in tests/known_issues/test_storage.py.
 
 **Tests.** tests/repository/test_s3_store.py.

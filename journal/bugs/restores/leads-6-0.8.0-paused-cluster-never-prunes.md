@@ -1,0 +1,9 @@
+# leads-6 (0.8.0): A cluster that commits no version never prunes
+
+A model tester found it. With `retention_days = 0`, `first_index` was still 1 after 2,173 rounds of a pause.
+
+**Cause.** `find_expired_partitions` keeps every partition whose version is not stale.
+
+**Open.** No fix was attempted. The fix to try is to apply that condition only to partitions with decisions. Pruning removes only a prefix, so a pause after recent decisions also needs those pinned.
+
+**Test.** An expected failure in tests/known_issues/test_storage.py.
