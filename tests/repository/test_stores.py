@@ -95,3 +95,26 @@ def test_object_gets_the_owner_of_the_repository_or_is_refused(tmp_path, monkeyp
         store.create_object("log/0/fence", b"")
     new_owners = [owners.get(path.stat().st_ino) for path in tmp_path.rglob("*") if path != descriptor_path]
     assert new_owners == [(12345, 54321)] * (3 if may_change_owner else 0)
+
+
+@pytest.mark.parametrize("may_change_owner", [True, False])
+def test_every_user_of_a_shared_repository_writes_objects_that_the_others_can_read(
+    tmp_path, monkeypatch, may_change_owner
+):
+    def read_status(path, read=Path.stat, **options):
+        status = read(path, **options)
+        return os.stat_result((*status[:4], 12345, *status[5:])) if path == descriptor_path else status
+
+    def change_owner(path, uid, gid, **_):
+        if uid != -1 and not may_change_owner:
+            raise PermissionError
+
+    store, descriptor_path = open_store(str(tmp_path)), tmp_path / "repository.json"
+    store.create_object(descriptor_path.name, b"")
+    tmp_path.chmod(0o770)
+    descriptor_path.chmod(0o660)
+    monkeypatch.setattr(Path, "stat", read_status)
+    monkeypatch.setattr(os, "chown", change_owner)
+    assert store.create_object("log/0/segment", b"")
+    modes = [(tmp_path / key).stat().st_mode & 0o777 for key in ("", "log", "log/0", "log/0/segment")]
+    assert modes == [0o770, 0o775, 0o775, 0o644]

@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import stat
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
@@ -90,17 +91,31 @@ class DirectoryStore:
         self.url = url
         self._root = Path(url)
 
-    def _inherit_owner(self, path: Path) -> None:
-        """Only its owner can read an object, and the replicas must read the fence of another user."""
+    def _share_path(self, path: Path, descriptor: os.stat_result) -> None:
+        """Let every user who may enter the root read `path`, whether by owner, group or ACL."""
+        mode = 0o755 if path.is_dir() else 0o644
+        with contextlib.suppress(PermissionError):  # the writer may be outside the group
+            os.chown(path, -1, descriptor.st_gid, follow_symlinks=False)
+            mode |= self._root.stat().st_mode & (stat.S_ISGID | stat.S_IWGRP) if path.is_dir() else 0
+        with contextlib.suppress(PermissionError):  # a mount may have fixed modes
+            path.chmod(mode)
+
+    def _inherit_access(self, path: Path, writer_uid: int) -> None:
+        """Replicas must be able to read the fence of another user. Paths of other writers stay unchanged."""
         with contextlib.suppress(FileNotFoundError):
-            expected = (self._root / DESCRIPTOR_KEY).stat()
-            if path.stat().st_uid != expected.st_uid:
+            descriptor = (self._root / DESCRIPTOR_KEY).stat()
+            if path.stat().st_uid != writer_uid:
+                return
+            if is_shared := descriptor.st_mode & (stat.S_IRGRP | stat.S_IROTH):
+                self._share_path(path, descriptor)
+            if writer_uid != descriptor.st_uid:
                 try:
-                    os.chown(path, expected.st_uid, expected.st_gid, follow_symlinks=False)
+                    os.chown(path, descriptor.st_uid, descriptor.st_gid, follow_symlinks=False)
                 except PermissionError as error:
-                    raise PermissionError(
-                        f"only its owner, uid={expected.st_uid}, or root may write it"
-                    ) from error
+                    if not is_shared:
+                        raise PermissionError(
+                            f"only its owner, uid={descriptor.st_uid}, or root may write it"
+                        ) from error
 
     def create_object(self, key: str, data: bytes) -> bool:
         path = self._root / key
@@ -108,10 +123,11 @@ class DirectoryStore:
             if path.parent == self._root:  # no other object creates the root, which may be an absent mount
                 create_directory_durably(self._root)
             with tempfile.NamedTemporaryFile(dir=self._root, prefix=".partial-") as file:
-                self._inherit_owner(Path(file.name))
+                writer_uid = os.fstat(file.fileno()).st_uid  # a mount may map the process's uid
+                self._inherit_access(Path(file.name), writer_uid)
                 for directory in reversed(Path(key).parents[:-1]):
                     create_directory_durably(self._root / directory)
-                    self._inherit_owner(self._root / directory)
+                    self._inherit_access(self._root / directory, writer_uid)
                 file.write(data)
                 file.flush()
                 os.fsync(file.fileno())
