@@ -11,7 +11,10 @@ If the upload won, changes were confirmed while the old one accepted a takeover 
 | **Fill through the previous entry, close, and then upload the entry** | The entry in the new repository is the proof, so no state is added, and finished moves of 0.8.0 need nothing. Chosen |
 
 Restores follow as well, because one write separates the closure from the entry's upload, and 0.8.0 closed first. A restore never goes backwards from an unfilled repository:
-its prefix may name one that was abandoned and is still open. `RepositoryChange.closes_previous` changes no state, so it needs no log format.
+its prefix may name one that was abandoned and is still open.
+
+**A move needs log format 3.** `RepositoryChange.closes_previous` changes no state, so it seemed to need no format. But it is a promise about every uploader, which 0.8.0 does not keep (backup-3).
+Treating a move under mixed releases as an abandonment would close the old repository eventually, but confirm changes before that. Refusing it loses nothing.
 
 **Abandoned repositories** are closed whenever they return, also after later moves and takeovers. If one was taken over meanwhile, the cluster fences itself, unless a restore followed the abandonment.
 Otherwise every cluster restored from the newer repository would be fenced at its start, and its confirmed changes would be unusable.

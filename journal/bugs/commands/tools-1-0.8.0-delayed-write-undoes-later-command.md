@@ -8,6 +8,6 @@ A model tester delayed the write of an interrupted `training update` or `keys in
 
 The barrier is a `JobPart` that no entry lists. A repeated `JobUpdate` would make every learner load the job again, a repeated `KeyChange` would drop the signature and reset the count of devices with the root, and a new entry type would have to wait for a log format.
 
-**Cost.** One small entry for such a command, which now needs the administrator role. During a rolling upgrade, a 0.8.0 replica ignores barriers, and refuses to commit one.
+**Cost.** One small entry for such a command, which now needs the administrator role. During a rolling upgrade, a 0.8.0 replica commits and applies a barrier as an ordinary `JobPart`, and so does not refuse the delayed write. All three commands exited with 0 on real replicas, of which three, two and one ran 0.8.0.
 
 **Test.** tests/server/test_barriers.py

@@ -263,6 +263,8 @@ class AdminClient:
         abandons_current: bool = False,
     ) -> WriteResult:
         """Replace `current`, a result of `get_repository`. `confirm_log` waits for the upload."""
+        if current and not abandons_current:  # a replica with an earlier release may serve the write
+            check_releases({replica.name: replica.release for replica in self.get_status().replicas})
         parent_id = current.repository_id if current else ""
         is_new_key = recovery_public_key not in (None, current and current.recovery_public_key)
         return (self.send_as_replica if is_new_key else self.send_request)(

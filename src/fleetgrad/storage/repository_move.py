@@ -3,13 +3,22 @@
 A repository is **closed** once it holds the `RepositoryChange` that replaces it. A restore then continues in
 the successor. Invariant: the successor gets that entry only after the previous repository is closed, unless
 the operator abandoned that one. So no change is confirmed while an open repository lacks it, and a successor
-that holds the entry proves the closure.
+that holds the entry proves the closure. Release 0.8.0 uploads in any order, so an entry makes that promise
+(`closes_previous`) only from log format 3 on. Every other replaced repository counts as abandoned.
 """
 
 from collections.abc import Callable
+from itertools import pairwise
 from typing import NamedTuple
 
-from fleetgrad.coordinator.entries import RepositoryChange, RepositoryLink, Restore, RestoreKind
+from fleetgrad.coordinator.entries import (
+    EntryBody,
+    Genesis,
+    RepositoryChange,
+    RepositoryLink,
+    Restore,
+    RestoreKind,
+)
 from fleetgrad.repository.errors import FencedError, RepositoryError
 from fleetgrad.repository.uploader import Uploader
 from fleetgrad.storage.archive import Archive
@@ -31,15 +40,24 @@ def find_required_closure(archive: Archive, stored_index: int) -> Closure | None
     return None
 
 
+def _find_replaced_link(change: RepositoryChange, earlier_body: EntryBody) -> RepositoryLink | None:
+    """`change` does not name a repository that it replaces at the same URL. That may be an absent mount."""
+    assert isinstance(earlier_body, Genesis | RepositoryChange | Restore)
+    link, new_link = earlier_body.repository, change.repository
+    if link and link.url == new_link.url and link.repository_id != new_link.repository_id:
+        return link
+    return change.previous_repository
+
+
 def list_abandoned_repositories(archive: Archive) -> list[Closure]:
     """Return the repositories that may be open although later changes are confirmed. They may return."""
     closures, is_inherited, is_abandoned = [], False, False
-    for entry in archive.iterate_admin_entries(RepositoryChange, Restore):
+    for entry, earlier_entry in pairwise(archive.iterate_admin_entries(Genesis, RepositoryChange, Restore)):
         if isinstance(body := entry.body, RepositoryChange):
             # An abandonment also covers the earlier moves, which may have been waiting for their closures.
             is_abandoned |= not body.closes_previous
-            if is_abandoned and body.previous_repository:
-                closures.append(Closure(body.previous_repository, entry.index, is_inherited))
+            if is_abandoned and (link := _find_replaced_link(body, earlier_entry.body)):
+                closures.append(Closure(link, entry.index, is_inherited))
         elif isinstance(body, Restore) and body.kind is RestoreKind.TEST:
             break
         else:

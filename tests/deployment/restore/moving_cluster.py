@@ -123,3 +123,14 @@ def hide_directories(*urls):
     finally:
         for path in paths:
             Path(f"{path}.hidden").rename(path)
+
+
+@contextlib.contextmanager
+def mount_directory(path, url):
+    """Show `path` at `url`, as a mount that hides the directory there."""
+    with hide_directories(url):
+        path.rename(url)
+        try:
+            yield
+        finally:
+            Path(url).rename(path)

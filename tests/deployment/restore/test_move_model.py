@@ -6,6 +6,7 @@ After every write to a store, which is every instant at which the cluster can be
 2. A restore from any other repository or backup has them too, or is refused.
 
 Steps are also killed after a write, and the operator deletes old repositories once `verify` allows it.
+`UpgradeModel` adds a replica of release 0.8.0, and repositories that are replaced at their own URL.
 """
 
 import contextlib
@@ -17,7 +18,8 @@ from pathlib import Path
 
 import pytest
 
-from fleetgrad.coordinator.entries import RestoreKind
+from fleetgrad.coordinator import genesis
+from fleetgrad.coordinator.entries import FormatUpgrade, RestoreKind
 from fleetgrad.deployment.restore import RestoreRequest
 from fleetgrad.deployment.restore.server_keys import RestoreKeys
 from fleetgrad.deployment.restore.source_log import SourceLog
@@ -30,7 +32,7 @@ from fleetgrad.repository.stores import DirectoryStore
 from fleetgrad.storage import repository_move
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.repository_history import list_repository_links
-from tests.deployment.restore.moving_cluster import MovingCluster, hide_directories
+from tests.deployment.restore.moving_cluster import MovingCluster, hide_directories, mount_directory
 
 
 class ProcessKilledError(Exception):
@@ -155,10 +157,13 @@ class MoveModel:
         if self.has_open_repository:  # the lost cluster's repositories may be unknown to this log
             self.urls, self.backups = [link.url for link in list_repository_links(cluster.archive)], []
 
-    def run_step(self):
+    def list_steps(self):
         steps = [self.enrol_device, self.move_repository, self.prune_rounds] * 2
         steps += [self.repeat_move, self.abandon_repository, self.close_repositories, self.create_backup]
-        step = self.rng.choice([*steps, self.take_over, self.delete_old_repositories])
+        return [*steps, self.take_over, self.delete_old_repositories]
+
+    def run_step(self):
+        step = self.rng.choice(self.list_steps())
         self.remaining_write_count = self.rng.choice([None, self.rng.randint(1, 12)])
         if step == self.take_over:
             step()
@@ -187,6 +192,56 @@ class MoveModel:
                     self.cluster.archive.get_coefficients(version).digest
                     == self.cluster.archive.state.policy_digest
                 )
+
+
+class UpgradeModel(MoveModel):
+    """The log starts with `log_format=2`. Until it rises, an archiver of release 0.8.0 may upload first."""
+
+    def __init__(self, root, monkeypatch, seed):
+        monkeypatch.setattr(genesis, "LOG_FORMAT", 2)
+        super().__init__(root, monkeypatch, seed)
+        self.checks_writes = True
+        upload_log = self.cluster.upload_log
+
+        def upload_with_any_release():
+            archive = self.cluster.archive
+            if archive.state.log_format < 3 and self.rng.random() < 0.75:
+                self.cluster.get_uploader(archive.state.repository).upload_log(archive)
+            upload_log()
+
+        monkeypatch.setattr(self.cluster, "upload_log", upload_with_any_release)
+
+    def handle_write(self):
+        if self.checks_writes:
+            super().handle_write()
+
+    def finish_upgrade(self):
+        if self.cluster.archive.state.log_format < 3:
+            self.cluster.append_body(FormatUpgrade(3))
+
+    def replace_repository_at_its_url(self):
+        """The mount disappears, and later hides the new repository. Nothing is restorable in between."""
+        cluster, url = self.cluster, self.cluster.archive.state.repository.url
+        self.close_repositories()
+        if self.hidden_url or cluster.archive.find_hash(1) is None:  # pruned rounds would be lost with it
+            return
+        self.checks_writes, old_path = False, Path(url).rename(f"{url}.unmounted")
+        self.repeat_move("--abandon-current")
+        self.enrol_device()
+        with mount_directory(old_path, url):
+            cluster.close_abandoned_repositories()
+            with pytest.raises(FleetgradError, match="has repository_id="):
+                assert self.list_missing_names(url) == [], "lost a confirmed change"
+        shutil.rmtree(old_path)
+        self.checks_writes = True
+
+    def list_steps(self):
+        return [*super().list_steps(), self.finish_upgrade, self.replace_repository_at_its_url]
+
+
+@pytest.mark.parametrize("seed", [0, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(1, 8))])
+def test_upgrade_and_reused_urls_lose_no_confirmed_change(tmp_path, monkeypatch, seed):
+    UpgradeModel(tmp_path, monkeypatch, seed).run_steps(16)
 
 
 @pytest.mark.parametrize(

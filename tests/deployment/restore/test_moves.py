@@ -11,7 +11,7 @@ from fleetgrad.repository.errors import FencedError, RepositoryError
 from fleetgrad.server.admin import api
 from fleetgrad.storage.archive import Archive
 from tests.deployment.restore.harness import read_files
-from tests.deployment.restore.moving_cluster import MovingCluster, hide_directories
+from tests.deployment.restore.moving_cluster import MovingCluster, hide_directories, mount_directory
 
 
 @pytest.fixture
@@ -210,3 +210,36 @@ def test_unfilled_repository_does_not_hide_the_history_before_it(cluster, is_los
     cluster.open_cluster(cluster.directory)  # empties the caches
     cluster.copy_history()
     assert cluster.verify_repository(cluster.root / "third")["has_whole_history"]
+
+
+def test_repository_that_was_replaced_at_its_url_is_closed_when_it_returns(cluster):
+    url = Path(cluster.repository_url)
+    old_path = url.rename(cluster.root / "unmounted")
+    cluster.move_repository(url, "--abandon-current")
+    cluster.enrol_device("b")
+    new_files = read_files(url)
+    cluster.close_abandoned_repositories()
+    assert read_files(url) == new_files
+    with mount_directory(old_path, url):
+        cluster.close_abandoned_repositories()
+        with pytest.raises(RepositoryError, match="has repository_id="):
+            cluster.take_over()
+    cluster.take_over()
+    assert sorted(cluster.read_state()[0]) == ["a", "b"]
+
+
+def test_move_waits_for_log_format_3_unless_it_abandons(tmp_path, monkeypatch):
+    monkeypatch.setattr("fleetgrad.coordinator.genesis.LOG_FORMAT", 2)
+    cluster = MovingCluster(tmp_path, monkeypatch)
+    with pytest.raises(api.UnavailableError, match="upgrade every replica first"):
+        cluster.move_repository("new")
+    assert not (tmp_path / "new").exists()
+    cluster.move_repository("new", "--abandon-current")
+    assert cluster.archive.state.repository.url == str(tmp_path / "new")
+
+
+def test_move_is_not_sent_to_a_replica_of_an_earlier_release(cluster, monkeypatch):
+    monkeypatch.setattr("tests.server.operator_harness.__version__", "0.8.0")
+    with pytest.raises(InputError, match=r"replica-0 runs release 0\.8\.0"):
+        cluster.move_repository("new")
+    assert not (cluster.root / "new").exists()

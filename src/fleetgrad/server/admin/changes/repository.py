@@ -67,6 +67,9 @@ def create_repository_change(
     config: ReplicaConfig, request: api.CreateRepository, state: State
 ) -> RepositoryChange:
     """Every attempt of every replica derives the same repository, until `state.repository` changes."""
+    if state.repository and not request.abandons_current and state.log_format < 3:
+        # An archiver of release 0.8.0 would confirm changes before the previous repository is closed.
+        raise api.UnavailableError("a repository's move needs log_format=3; upgrade every replica first")
     try:
         link = _create_link(config, request, state)
     except RepositoryError as error:
