@@ -75,7 +75,9 @@ class Model:
         spellings = {i: spelling for i, spelling in spellings.items() if spelling is not None}
         distinct = {tuple(s.items()): s for s in (labels, *spellings.values())}.values()
         indexes = [self.cluster.set_share(fraction, seconds, spelling) for spelling in distinct]
-        denied = {i for i in spellings if self.is_above_share(i, fraction)}
+        rollout = self.coordinator.state.rollout  # a positive share does not select an excluded device
+        selected = [i for i in spellings if find_share(rollout, DEVICE_LABELS[i]).fraction == fraction]
+        denied = {i for i in selected if self.is_above_share(i, fraction)}
         self.add_command(StopSelection(indexes[0], labels, indexes[-1]), denied, permitted)
 
     def revoke_device(self):
