@@ -27,6 +27,23 @@ from fleetgrad.simulation.history.files import ClientHistory, ReplicaLog
 MAX_VERSION_LAG = 2
 DIGEST, OTHER_DIGEST = b"a" * 8, b"b" * 8
 APPLIED, STALE, PENDING = OutcomeCode.APPLIED, OutcomeCode.STALE, OutcomeCode.PENDING
+WITHHELD_LEASE_CASES = (
+    ("log_format", "canary_fraction", "lacks_support", "may_act", "expected"),
+    [
+        (3, 0.0, True, False, []),
+        (3, 0.0, True, True, ["permission_committed"]),
+        (2, 0.0, True, False, []),
+        (2, 0.0, True, True, []),
+        (3, 0.0, False, False, ["permission_committed"]),
+        (3, 0.0, False, True, []),
+        (3, 0.0, None, False, []),
+        (3, 0.0, None, True, []),
+        (3, 1.0, True, False, ["permission_committed"]),
+        (3, 1.0, None, False, ["permission_committed"]),
+        (3, 1.0, True, True, []),
+    ],
+)
+"""The reply to a poll during a promotion, for both checkers."""
 
 
 def get_policy_digest(version):

@@ -19,6 +19,7 @@ from tests.faults.audit.traffic import check_byte_budgets, check_request_interva
 
 REQUIRED_PROMISES = ("latest_version", "permission_committed", "permission_leased", "traffic_bounded")
 """Any history of agents has records for these, so a count of 0 means that its format has changed."""
+REQUIRED_COMMAND_PROMISES = ("change_committed", "change_requested")
 
 
 def audit_history(
@@ -40,12 +41,17 @@ def print_report(
     log_directory: Annotated[Path, typer.Argument(help="Of `clients export-logs`, after the history's end.")],
     history_directory: Annotated[Path, typer.Option()],
     commands_path: Annotated[Path | None, typer.Option(help="Of `clients run-commands`.")] = None,
+    has_no_commands: Annotated[
+        bool, typer.Option("--no-commands", help="No operator ran a command during the history.")
+    ] = False,
     clock_skew_seconds: Annotated[float, typer.Option(help="Between replicas and clients.")] = 0.01,
     is_partial_history: Annotated[
         bool, typer.Option("--partial-history", help="Other clients have submitted too.")
     ] = False,
 ):
     """Exit with 1 if a promise is violated, or if the history has no record for a basic one."""
+    if has_no_commands == bool(commands_path):
+        raise typer.BadParameter("pass exactly one of --commands-path and --no-commands")
     gc.disable()  # it would take most of the time, and the records have no cycles
     report = audit_history(
         (log_directory / "server.key").read_bytes(),
@@ -56,7 +62,8 @@ def print_report(
         is_partial_history,
     )
     print(json.dumps(report))
-    is_complete = all(report["checked_counts"][promise] for promise in REQUIRED_PROMISES)
+    required_promises = REQUIRED_PROMISES + (() if has_no_commands else REQUIRED_COMMAND_PROMISES)
+    is_complete = all(report["checked_counts"][promise] for promise in required_promises)
     raise typer.Exit(0 if is_complete and not report["violation_counts"] else 1)
 
 

@@ -23,7 +23,7 @@ def check_exchanges(log, events, is_partial_history):
     for kind, time, name, *fields in events:
         log.counts[f"{kind} events"] += 1
         if kind == "request":
-            counter, _, target_version, submission, queries = fields
+            counter, _, target_version, submission, queries, *_ = fields
             payloads = [(*query, None) for query in queries] + ([submission] if submission else [])
             requests[name, counter] = time, target_version, payloads, highest_versions[name]
             if submission:

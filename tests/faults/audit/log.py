@@ -18,7 +18,9 @@ from tests.faults.audit.slots import Slots
 APPLIED, STALE, FILTERED, SUPERSEDED, CONFLICT, REVOKED, PENDING, UNKNOWN = 1, 2, 3, 4, 5, 7, 16, 19
 REPEATED_ROLLBACK_VERSIONS = 2880
 DEFAULT_LEASE_SECONDS = 96 * 3600
-MAX_RAMP_STEP_COUNT = 200
+MIN_RAMP_STEP_COUNT, MAX_RAMP_STEP_COUNT, RAMP_STEP_SECONDS = 20, 200, 60
+NEUTRAL_KINDS = {"job_part", "firmware", "repository", "fenced", "membership", "keys"}
+"""No promise of the audit depends on these entries, except on the replacement of a key."""
 MANIFEST_RECORD = struct.Struct("<IIQ8sB")
 
 
@@ -47,6 +49,7 @@ class State(NamedTuple):
     stable_policy: StablePolicy | None = None
     rollback_version: int = 0
     replacement_count: int = 0
+    log_format: int = 1
     revoked_names: frozenset = frozenset()
     roles: dict = {ADMINISTRATOR: ADMINISTRATOR}  # noqa: RUF012, because it is never modified
 
@@ -91,6 +94,8 @@ class Log(Findings):
         self.version = self.generation = 0
         self.config, self.is_paused = {"max_version_lag": 0}, False
         self.ramp = self.candidate_digest = None
+        self.target_fraction, self.release_versions = 1.0, {}
+        """`release_versions` has the version at which each agent's last quarantine ended."""
         self.next_round, self.resume_round, self.planned_source_version = 0, None, None
         self.automatic_rollback_version = -math.inf
         self.state, self.operator, self.entry_time = State(), "", 0.0
@@ -153,6 +158,7 @@ class Log(Findings):
             case "quarantine", [agent_indexes, is_release, *_]:
                 self.quarantined_indexes.update(agent_indexes)
                 self.quarantined_indexes.difference_update(agent_indexes if is_release else ())
+                self.release_versions.update(dict.fromkeys(agent_indexes if is_release else (), self.version))
                 for index in agent_indexes:
                     self.add_change("agents", "quarantine", self.names[index], value=not is_release)
             case "enrolment", [devices, *_]:
@@ -166,7 +172,7 @@ class Log(Findings):
                     self.add_change("agents", "revoke", name)
             case "pause", [reason, *rest]:
                 self.replay_pause(reason, rest[0] if rest else None)
-            case "rollback" | "restore", [source_version, step, *_]:
+            case "rollback" | "large_rollback" | "restore", [source_version, step, *_]:
                 self.replay_rollback(source_version, step)
             case "job_update", [_, _, _, _, _, _, step, *_]:
                 self.add_change("training", "update")
@@ -174,6 +180,14 @@ class Log(Findings):
                     self.add_version(step, is_invalidation=True)
             case "rollout", _:
                 self.replay_rollout(*fields)
+            case "rollout_command", [[labels, fraction, _, seconds, ramp_id, *_], *_]:
+                self.replay_rollout_command(labels, fraction, seconds, ramp_id)
+            case "ramp_step", [ramp_id, step_index]:
+                if self.ramp and self.ramp.ramp_id == ramp_id:  # otherwise a later command has replaced it
+                    self.replay_ramp_step(step_index)
+                    self.update_fraction()
+            case "format_upgrade", [log_format]:
+                self.update_state(log_format=log_format)
             case "promotion", [policy, step, *_]:
                 self.replay_promotion(StablePolicy(*policy), step)
             case "resumption", [_, step]:
@@ -191,13 +205,16 @@ class Log(Findings):
                 self.add_change("keys", "replace")
             case "round", _:
                 self.replay_round(fields)
+            case _ if kind not in NEUTRAL_KINDS:
+                raise ValueError(f"the audit does not model an entry with {kind=} and {len(fields)} fields")
 
     def replay_genesis(self, config, first_window_rounds=0, *rest):
         self.set_config(config)
         ideal_rounds = config["min_active_agents"] // config["target_round_size"]
         usual_rounds = min(max(ideal_rounds, config["min_window_rounds"]), config["max_window_rounds"])
         self.slots.add_window(first_window_rounds or usual_rounds)
-        _, _, _, rollout, _, _, keys, *_ = *rest, *[None] * 7
+        _, _, _, rollout, log_format, _, keys, *_ = *rest, *[None] * 7
+        self.update_state(log_format=log_format or 1)
         if rollout:
             self.update_state(rollout_key=rollout[1], fraction=rollout[2])
         if keys:
@@ -226,10 +243,22 @@ class Log(Findings):
             self.replay_ramp_step(step_index if ramps else self.ramp.step_count)
         else:
             self.check_promise("ramp_gradual", fraction == self.state.fraction, self.entry_time, fraction)
+        self.target_fraction = fraction
+        self.update_state(rollout_key=key)
+        self.update_fraction()
+
+    def replay_rollout_command(self, labels, fraction, seconds, ramp_id):
+        """The entry has only the command, so the number of steps follows from `seconds`."""
+        step_count = min(max(round(seconds / RAMP_STEP_SECONDS), MIN_RAMP_STEP_COUNT), MAX_RAMP_STEP_COUNT)
+        ramp = labels, fraction, False, seconds, ramp_id, 0, min(step_count, math.ceil(seconds))
+        self.replay_rollout(self.state.rollout_key, fraction, labels, ramps=[ramp])
+
+    def update_fraction(self):
+        fraction = self.target_fraction
         if (ramp := self.ramp) and ramp.step_index < ramp.step_count:
             progress = ramp.step_index / ramp.step_count
             fraction = ramp.start_fraction + progress * (fraction - ramp.start_fraction)
-        self.update_state(rollout_key=key, fraction=fraction)
+        self.update_state(fraction=fraction)
 
     def replay_ramp_step(self, step_index):
         """An earlier ramp's step leaves `step_index` unchanged."""
@@ -285,12 +314,12 @@ class Log(Findings):
             self.counts["paused " + pause_reason.split(":")[0]] += 1
 
     def check_slots(self, records, round_index, consumes_slots, next_window_rounds):
-        """A filtered row counts too, because it influences the filter. A quarantined agent has no row."""
+        """A filtered row counts too, because it influences the filter."""
         row_counts = Counter(
             agent_index
-            for agent_index, *_, code in records
+            for agent_index, _, base_version, _, code in records
             if code in (APPLIED, SUPERSEDED)
-            or (code == FILTERED and agent_index not in self.quarantined_indexes)
+            or (code == FILTERED and not self.may_be_quarantined(agent_index, base_version))
         )
         for agent_index, row_count in row_counts.items():
             is_allowed = row_count == 1 and self.slots.has_open_slot(agent_index, round_index)
@@ -299,6 +328,11 @@ class Log(Findings):
             self.slots.first_open_round = round_index + 1
         if next_window_rounds:
             self.slots.add_window(next_window_rounds)
+
+    def may_be_quarantined(self, agent_index, base_version):
+        """A submission that arrives during a quarantine is `FILTERED` without a row, even after it."""
+        may_precede_release = base_version <= self.release_versions.get(agent_index, -1)
+        return agent_index in self.quarantined_indexes or may_precede_release
 
     def replay_pause(self, reason, plan):
         """An entry with a `plan` is the learner's, and any other is an operator's."""

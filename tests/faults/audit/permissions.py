@@ -31,11 +31,21 @@ def get_stable_version(state, name):
     return CANARY if compute_rollout_rank(policy.key, name) < policy.canary_fraction else policy.version
 
 
-def check_reply(log, states, name, seen_version, fields, is_poll):
+def list_permissions(state, name, lacks_stable_support):
+    """Return the possible values of `may_act`. `lacks_stable_support` is None if the history does not say."""
+    if lacks_stable_support is False or get_stable_version(state, name) in (NO_PROMOTION, CANARY):
+        return [is_permitted(state, name)]
+    if lacks_stable_support and state.log_format >= 3:  # a replica of release 0.8.0 grants the lease
+        return [False]
+    return [False, is_permitted(state, name)]
+
+
+def check_reply(log, states, name, seen_version, lacks_stable_support, fields, is_poll):
     """Some head between the request and the reply must explain each field."""
     may_act, is_rolled_back, lease_seconds, stable_version = fields
     is_possible = any(
-        may_act == is_permitted(state, name) and is_rolled_back == (state.rollback_version > seen_version)
+        may_act in list_permissions(state, name, lacks_stable_support)
+        and is_rolled_back == (state.rollback_version > seen_version)
         for state in states
     )
     log.check_promise("permission_committed", is_possible, name, states[0].round_count, fields)
@@ -70,8 +80,8 @@ def check_permissions(log, events):
     for kind, time, name, *fields in events:
         lease = leases[name]
         if kind == "request":
-            counter, seen_version, target_version, *_ = fields
-            requests[name, counter] = time, seen_version, target_version
+            counter, seen_version, target_version, _, _, lacks_stable_support, *_ = *fields, None
+            requests[name, counter] = time, seen_version, target_version, lacks_stable_support
             if name in start_times:
                 log.check_promise("permission_leased", time < lease.expiry_time + POLL_SECONDS, name, time)
             if name.startswith((DEVICE_PREFIX, HOSTILE_PREFIX)):
@@ -85,7 +95,7 @@ def check_permissions(log, events):
             periods.append((name, start_times.pop(name), time))
             log.counts["stops" if lease.expiry_time == -math.inf else "expiries and restarts"] += 1
         elif kind in ("reply", "poll", "refusal"):
-            send_time, seen_version, target_version = requests[name, fields[0]]
+            send_time, seen_version, target_version, lacks_stable_support = requests[name, fields[0]]
             states = log.list_states(send_time, time)
             if states[0].replacement_count:
                 follows_key[name] = True
@@ -94,7 +104,7 @@ def check_permissions(log, events):
                 continue
             outcomes, part = ((), None) if kind == "poll" else fields[2:4]
             may_act, is_rolled_back, lease_seconds, _ = fields = fields[-4:]
-            check_reply(log, states, name, seen_version, fields, kind == "poll")
+            check_reply(log, states, name, seen_version, lacks_stable_support, fields, kind == "poll")
             names_head = part and (target_version == 0 or target_version != part[0])
             if any(code == REVOKED for _, code, _ in outcomes):
                 lease.add_stop(math.inf)

@@ -1,11 +1,17 @@
 """The audit's checker names each seeded violation of a promise about operators, permissions and expiry."""
 
+import inspect
 import json
+import math
+import typing
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
 import pytest
+import typer
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.coordinator import entries, keys
@@ -17,9 +23,17 @@ from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import LEASE_SECONDS, OutcomeCode, RefusalReason
 from fleetgrad.simulation.history import events as history
+from tests.faults.audit import checker
 from tests.faults.audit.checker import audit_history
-from tests.faults.audit.log import Log
-from tests.history.records import DIGEST, OTHER_DIGEST, create_record, create_round, get_policy_digest
+from tests.faults.audit.log import NEUTRAL_KINDS, Log
+from tests.history.records import (
+    DIGEST,
+    OTHER_DIGEST,
+    WITHHELD_LEASE_CASES,
+    create_record,
+    create_round,
+    get_policy_digest,
+)
 
 FIRST_KEY, SECOND_KEY, DEVICE = b"1" * 32, b"2" * 32, "device-1"
 CONFIG = CoordinatorConfig(max_version_lag=2, min_accepted_count=1)
@@ -204,6 +218,87 @@ def test_promotion(record, canary_fraction, stated_version, promoted_version, re
     assert record.list_violations() == expected
 
 
+@pytest.mark.parametrize(*WITHHELD_LEASE_CASES)
+def test_lease_in_the_stable_group(record, log_format, canary_fraction, lacks_support, may_act, expected):
+    record.add_versions(1)
+    record.add_entry(2, entries.FormatUpgrade(log_format))
+    policy = entries.StablePolicy(2, 1, canary_fraction, b"canary")
+    record.add_command(5, "rollout promote 1", entries.Promotion(policy, Step(2, b"", get_policy_digest(1))))
+    record.add_poll(10, may_act)
+    record.events[-2].lacks_stable_support = lacks_support
+    assert record.list_violations() == expected
+
+
+@pytest.mark.parametrize(("may_act", "expected"), [(False, []), (True, ["permission_committed"])])
+def test_stop_that_is_only_a_command(record, may_act, expected):
+    record.add_command(5, "rollout set 0", entries.RolloutCommand(entries.Ramp({}, 0.0, False, 0, b"id"), ""))
+    record.add_poll(10, may_act)
+    assert record.list_violations() == expected
+
+
+@pytest.mark.parametrize(("digest_version", "expected"), [(1, []), (2, ["rollback_restores"])])
+def test_large_rollback(record, digest_version, expected):
+    record.add_versions(1, 2)
+    record.add_entry(5, entries.LargeRollback(1, Step(3, b"", get_policy_digest(digest_version)), "", True))
+    record.add_poll(10, True, is_rolled_back=True)
+    assert record.list_violations() == expected
+
+
+@pytest.mark.parametrize(
+    ("base_version", "expected"), [(1, []), (2, ["one_row_per_window"])], ids=["during", "after"]
+)
+def test_refusals_after_a_release_are_no_rows(record, base_version, expected):
+    record.add_versions(1)
+    record.add_entry(2, entries.Quarantine([1], is_release=False, previous_index=0))
+    record.add_entry(3, entries.Quarantine([1], is_release=True, previous_index=4))
+    record.add_outcome(3, 2, OutcomeCode.PENDING, 1)
+    record.add_round(4, 2, create_record(2, base_version=1))
+    for sequence in (3, 4):
+        record.add_outcome(sequence + 2, sequence, OutcomeCode.PENDING, base_version)
+    record.add_round(
+        8, 0, *(create_record(n, OutcomeCode.FILTERED, base_version=base_version) for n in (3, 4))
+    )
+    assert record.list_violations() == expected
+
+
+def test_every_entry_type_is_modelled_or_listed_as_neutral():
+    kinds = {body.__struct_config__.tag for body in typing.get_args(entries.EntryBody)}
+    source = inspect.getsource(Log.replay_entry)
+    assert {kind for kind in kinds if f'"{kind}"' not in source} <= NEUTRAL_KINDS
+    with pytest.raises(ValueError, match="does not model an entry with kind='new'"):
+        Log(FIRST_KEY).replay_entry("new", [])
+
+
+def test_command_for_a_label_is_refused_and_not_skipped(record):
+    record.add_entry(5, entries.RolloutCommand(entries.Ramp({"site": "north"}, 0.0, False, 0, b"id"), ""))
+    with pytest.raises(ValueError, match="does not model label_shares"):
+        record.list_violations()
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_exit_code"),
+    [("", 2), ("--no-commands", 0), ("--commands-path empty", 1), ("--commands-path all", 0)],
+)
+def test_audit_passes_only_with_commands_or_an_explicit_option(
+    record, tmp_path, monkeypatch, options, expected_exit_code
+):
+    record.add_command(5, "rollout set 0", STOP)
+    record.add_poll(10, False)
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(checker, "REQUIRED_PROMISES", ("permission_committed",))
+    monkeypatch.setattr(checker, "gc", Mock())
+    monkeypatch.setattr(checker, "read_entries", lambda path: record.entries)
+    monkeypatch.setattr(checker, "EventFiles", lambda path: json.loads(msgspec.json.encode(record.events)))
+    (tmp_path / "server.key").write_bytes(FIRST_KEY)
+    (tmp_path / "replica-0.sqlite").touch()
+    (tmp_path / "empty").touch()
+    (tmp_path / "all").write_text(json.dumps(record.commands[0]))
+    (application := typer.Typer()).command()(checker.print_report)
+    arguments = [".", "--history-directory", ".", *options.split()]
+    assert CliRunner().invoke(application, arguments).exit_code == expected_exit_code
+
+
+@pytest.mark.parametrize("whole_entry_period", [1, 3, math.inf], ids=["whole", "mixed", "changes"])
 @pytest.mark.parametrize(
     ("step_seconds", "skipped_index", "reply_step_offset", "expected"),
     [
@@ -213,13 +308,16 @@ def test_promotion(record, canary_fraction, stated_version, promoted_version, re
         (10, None, 3, ["permission_committed"]),
     ],
 )
-def test_ramp(record, step_seconds, skipped_index, reply_step_offset, expected):
-    rollouts = [apply_command(START, entries.Ramp({}, 0.0, False, 200.0, b"ramp"), "")]
+def test_ramp(record, step_seconds, skipped_index, reply_step_offset, expected, whole_entry_period):
+    command = entries.Ramp({}, 0.0, False, 200.0, b"ramp")
+    rollouts = [apply_command(START, command, "")]
     for step_index in range(1, 21):
         rollouts.append(advance_ramp(rollouts[-1], b"ramp", step_index))
-    record.add_command(5, "rollout set 0 --ramp-seconds 200", rollouts[0])
+    changes = [entries.RolloutCommand(command, ""), *(entries.RampStep(b"ramp", i) for i in range(1, 21))]
+    bodies = [change if (i + 1) % whole_entry_period else rollouts[i] for i, change in enumerate(changes)]
+    record.add_command(5, "rollout set 0 --ramp-seconds 200", bodies[0])
     for step_index in sorted(set(range(1, 21)) - {skipped_index}):
-        record.add_entry(time := 5.5 + step_index * step_seconds, rollouts[step_index])
+        record.add_entry(time := 5.5 + step_index * step_seconds, bodies[step_index])
         for name in map(str, range(30)):
             rollout = rollouts[min(step_index + reply_step_offset, 20)]
             record.add_poll(time + 1, may_device_act(rollout, compute_agent_id(name), {}), name=name)

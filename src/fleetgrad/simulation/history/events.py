@@ -40,6 +40,8 @@ class RequestSent(Event, tag="request"):
     submission: RecordedSubmission | None
     queries: tuple[tuple[int, str], ...]
     """(sequence, digest) pairs."""
+    lacks_stable_support: bool | None = None
+    """True if it gets no lease in the stable group. None in histories of releases before 0.9.0."""
 
 
 class ReplyReceived(Event, tag="reply"):

@@ -11,6 +11,7 @@ from msgspec import Struct, structs
 from fleetgrad.coordinator.entries import (
     Enrolment,
     Entry,
+    FormatUpgrade,
     Genesis,
     Promotion,
     Reconfiguration,
@@ -57,12 +58,16 @@ class PermissionLog:
         """(version, index)."""
         self._leases: list[tuple[int, int]] = []
         """(index, lease_seconds)."""
+        self._format_3_index = math.inf
+        """Before it, a replica of release 0.8.0 may grant a lease to a request that lacks stable support."""
 
     def add_entry(self, entry: Entry, agent_names: Mapping[int, str]) -> None:
         self._version = version = entry.step.version if entry.step else self._version
         self.version_ranges[version] = (self.version_ranges.get(version, [entry.index])[0], entry.index)
         if isinstance(entry.body, Genesis | Reconfiguration):
             self._leases.append((entry.index, entry.body.config.lease_seconds))
+        if isinstance(entry.body, Genesis | FormatUpgrade) and entry.body.log_format >= 3:
+            self._format_3_index = min(self._format_3_index, entry.index)
         match entry.body:
             case Rollback(source_version=source_version):
                 self._rollbacks.append((version, entry.index))
@@ -97,16 +102,30 @@ class PermissionLog:
         first = max(bisect_right(self._leases, min_index, key=itemgetter(0)) - 1, 0)
         return max((seconds for _, seconds in self._leases[first:]), default=LEASE_SECONDS)
 
-    def find_index(self, agent: str, may_act: bool, min_index: float) -> float | None:
-        """Return the first index from `min_index` at which the agent's permission equals `may_act`."""
+    def find_index(
+        self, agent: str, may_act: bool, min_index: float, lacks_stable_support: bool | None
+    ) -> float | None:
+        """Return the first index from `min_index` at which a reply to the agent can have `may_act`."""
         revocation_index, index = self._revocation_indexes.get(agent, math.inf), min_index
-        rollouts, labels = self._rollouts, self._labels[agent]
+        rollouts, labels, policies = self._rollouts, self._labels[agent], self._stable_policies
+        agent_id = compute_agent_id(agent)
         while index < revocation_index:
-            rollout_end, labels_end = (bisect_right(c, index, key=itemgetter(0)) for c in (rollouts, labels))
-            rollout, device_labels = rollouts[rollout_end - 1][1], labels[labels_end - 1][1]
-            if may_device_act(rollout, compute_agent_id(agent), device_labels) == may_act:
+            rollout_end, labels_end, policy_end = (
+                bisect_right(changes, index, key=itemgetter(0)) for changes in (rollouts, labels, policies)
+            )
+            permissions = {may_device_act(rollouts[rollout_end - 1][1], agent_id, labels[labels_end - 1][1])}
+            if lacks_stable_support is not False and get_stable_version(
+                policies[policy_end - 1][1], agent_id
+            ):
+                is_withheld = lacks_stable_support and index >= self._format_3_index
+                permissions = {False} if is_withheld else permissions | {False}
+            if may_act in permissions:
                 return index
-            next_changes = [*rollouts[rollout_end : rollout_end + 1], *labels[labels_end : labels_end + 1]]
+            next_changes = [
+                *rollouts[rollout_end : rollout_end + 1],
+                *labels[labels_end : labels_end + 1],
+                *policies[policy_end : policy_end + 1],
+            ]
             index = min([revocation_index, *map(itemgetter(0), next_changes)])
         return None if may_act or index == math.inf else index
 
@@ -129,6 +148,7 @@ class _Answer(Struct, gc=False):
     lease_seconds: int | None = None
     stable_version: int | None = None
     is_poll: bool = False
+    lacks_stable_support: bool | None = False
     is_confirmed: bool = True
     """False for the stop of a replica without a quorum, which may be outdated."""
 
@@ -161,6 +181,7 @@ class PermissionHistory:
         elif reply.may_act is not None:
             answer.may_act, answer.is_rolled_back = reply.may_act, reply.is_rolled_back
             answer.stable_version = reply.stable_version
+            answer.lacks_stable_support = request.lacks_stable_support
             answer.lease_seconds, answer.is_poll = reply.lease_seconds, isinstance(reply, PollReplyReceived)
             if isinstance(reply, ReplyReceived) and reply.part and request.target_version == LATEST_VERSION:
                 answer.min_version = answer.head_version = reply.part.version
@@ -291,7 +312,7 @@ def compare_permissions(
             max_index = min(max_index, log.find_rollback_index(answer.seen_version) - 1)
         elif answer.is_rolled_back and log.find_rollback_index(answer.seen_version) < math.inf:
             min_index = max(min_index, log.find_rollback_index(answer.seen_version))
-        index = log.find_index(agent, answer.may_act, min_index)
+        index = log.find_index(agent, answer.may_act, min_index, answer.lacks_stable_support)
         if index is None or index > max_index:
             findings.add_violation(
                 Promise.PERMISSION_COMMITTED,

@@ -36,6 +36,13 @@ def _describe_stable_version(request: Request, reply: Reply | PollReply) -> int 
     return NO_PROMOTION if reply.stable_version is None else reply.stable_version
 
 
+def _lacks_stable_support(request: Request) -> bool:
+    """A submission may displace `held_version` from a fetch with sections."""
+    asks_for_lease = request.is_poll or request.fetch is not None
+    may_omit_section = request.has_sections and request.submission is not None
+    return asks_for_lease and request.held_version is None and not may_omit_section
+
+
 class EventListener(AgentListener):
     """Converts agent callbacks to events. It ignores the agent's `now`, which may be scaled or wrong."""
 
@@ -58,6 +65,7 @@ class EventListener(AgentListener):
                 if submission
                 else None,
                 tuple((query.sequence, query.digest.hex()) for query in request.queries),
+                _lacks_stable_support(request),
             )
         )
 
