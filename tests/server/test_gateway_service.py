@@ -19,7 +19,7 @@ from fleetgrad.server.devices.contact_ring import ContactWriter
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.gateway.service import GatewayService
 from fleetgrad.server.gateway.time_slice import SLICE_SECONDS
-from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive import Archive, DamagedArchiveError
 from fleetgrad.storage.commit_log import NoQuorumError
 from tests.coordinator.harness import SERVER_PRIVATE_KEY, Client, Coordinator
 from tests.server.harness import await_condition, run_in_background
@@ -400,3 +400,29 @@ def test_backlog_is_refused_after_its_timeout_or_without_a_majority(worker, monk
         monkeypatch.setattr("fleetgrad.server.gateway.service.MAX_QUEUE_SECONDS", 0.1)
     delay_old_fetches(monkeypatch, 0.03)
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_lost_decision_ends_the_worker_without_an_answer(worker, is_damaged):
+    """No archiver runs, so no repair can precede the query."""
+    worker.client.submit(submission := worker.client.create_submission())
+    worker.coordinator.close_round()
+    worker.coordinator.commit_versions(1)
+
+    async def run_test():
+        async with worker.run_service(), run_in_background(worker.confirm_heads()):
+            worker.send_request(fetch=Fetch(0))
+            await await_condition(lambda: worker.replies)
+            if is_damaged:
+                statement = "DELETE FROM entries WHERE entry_index IN (SELECT entry_index FROM versions)"
+                assert worker.coordinator.archive.connection.execute(statement).rowcount == 2
+            worker.send_request(queries=(Query(submission.sequence, submission.compute_digest()),))
+            await await_condition(lambda: len(worker.replies) == 2)
+
+    if is_damaged:
+        with pytest.RaisesGroup(DamagedArchiveError, flatten_subgroups=True, allow_unwrapped=True):
+            asyncio.run(run_test())
+    else:
+        asyncio.run(run_test())
+    codes = [outcome.code for reply in worker.replies for outcome in reply.outcomes]
+    assert codes == ([] if is_damaged else [OutcomeCode.APPLIED])
