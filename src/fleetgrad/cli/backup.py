@@ -66,7 +66,7 @@ def restore_backup(
         typer.Option("--allow-running-original", help="Only read, and make a cluster that devices reject."),
     ] = False,
     is_fork: Annotated[
-        bool, typer.Option("--fork", help="Continue without the changes of a repository that is lost.")
+        bool, typer.Option("--fork", help="Continue without a repository that is lost or refuses writes.")
     ] = False,
     abandons_forks: Annotated[
         bool, typer.Option("--abandon-forks", help="Take over although a fork has later confirmed changes.")

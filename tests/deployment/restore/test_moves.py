@@ -7,7 +7,8 @@ import pytest
 
 from fleetgrad.deployment.restore.staging import StagedRestore
 from fleetgrad.errors import InputError, UnconfirmedChangeError
-from fleetgrad.repository.errors import FencedError, RepositoryError
+from fleetgrad.repository.errors import FencedError, RepositoryError, UnreachableRepositoryError
+from fleetgrad.repository.stores import DirectoryStore
 from fleetgrad.server.admin import api
 from fleetgrad.storage.archive import Archive
 from tests.deployment.restore.harness import read_files
@@ -243,3 +244,38 @@ def test_move_is_not_sent_to_a_replica_of_an_earlier_release(cluster, monkeypatc
     with pytest.raises(InputError, match=r"replica-0 runs release 0\.8\.0"):
         cluster.move_repository("new")
     assert not (cluster.root / "new").exists()
+
+
+@pytest.mark.parametrize("source", ["backup", "repository"])
+def test_takeover_across_a_move_keeps_the_replaced_key_without_a_root_key(tmp_path, monkeypatch, source):
+    monkeypatch.setattr("fleetgrad.deployment.creation.create_first_keys", lambda *_: None)
+    cluster = MovingCluster(tmp_path, monkeypatch)
+    cluster.upload_log()
+    backup_directory, leaked_key = cluster.create_backup(), cluster.public_key
+    if source == "repository":
+        cluster.move_repository("second")
+    cluster.take_over("--replace-server-key")
+    new_key = cluster.public_key
+    cluster.move_repository("third")
+    cluster.restore_source(backup_directory if source == "backup" else cluster.repository_url, "--take-over")
+    assert cluster.archive.state.keys is None and cluster.public_key == new_key != leaked_key
+
+
+@pytest.mark.parametrize("state", ["backup", "repository", "unfinished_move"])
+def test_repository_that_refuses_writes_is_forked_with_every_change(cluster, monkeypatch, state):
+    def create_object(store, key, data, create=DirectoryStore.create_object):
+        if store.url == cluster.repository_url:
+            raise UnreachableRepositoryError("No space left on device")
+        return create(store, key, data)
+
+    source = cluster.create_backup() if state == "backup" else cluster.repository_url
+    cluster.enrol_device("b")
+    if state == "unfinished_move":
+        commit_move(cluster)
+        source = cluster.create_backup()
+    monkeypatch.setattr(DirectoryStore, "create_object", create_object)
+    with pytest.raises(RepositoryError, match="No space left"):
+        cluster.restore_source(source, "--take-over")
+    warning = cluster.restore_source(source, "--fork")["warning"]
+    assert "is not fenced" in warning and "is missing" not in warning
+    assert sorted(cluster.read_state()[0]) == ["a", "b"]

@@ -12,7 +12,7 @@ from fleetgrad.coordinator.state import State
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.repository.errors import RepositoryError
-from fleetgrad.repository.keys import unseal_secret
+from fleetgrad.repository.keys import unseal_secret, unwrap_data_key
 from fleetgrad.repository.log import Repository, open_linked_repository, open_repository
 from fleetgrad.repository.stores import open_store
 
@@ -24,9 +24,17 @@ class RestoreKeys:
         self._private_keys = list(private_keys)
         self._recovery_key = recovery_key
 
+    def _find_link_key(self, link: RepositoryLink) -> bytes | None:
+        for private_key in self._private_keys:
+            with contextlib.suppress(InputError):
+                unwrap_data_key(link.wrapped_data_key, [private_key], link.url)
+                return private_key
+        return None
+
     def find_current_key(self, state: State) -> bytes | None:
-        if (keys := state.keys) is None:
-            return self._private_keys[0]
+        if (keys := state.keys) is None:  # only a restore replaces the key, and it wraps a new link with it
+            link_key = self._find_link_key(state.repository) if state.repository else None
+            return link_key or self._private_keys[0]
         if self._recovery_key and keys.sealed_private_key:
             with contextlib.suppress(InputError):  # a later repository has another recovery key
                 self._private_keys.append(unseal_secret(keys.sealed_private_key, self._recovery_key, ""))

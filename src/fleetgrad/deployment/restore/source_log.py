@@ -29,7 +29,7 @@ def _download_intact_prefix(repository: Repository, archive: Archive) -> None:
 
 
 class SourceLog:
-    """Only reads repositories. Without an `omission`, `archive` then has every confirmed change."""
+    """Changes no repository. Without an `omission`, `archive` then has every confirmed change."""
 
     repository: Repository
     """The one in which the log ends. It is valid only without an `omission`."""
@@ -108,9 +108,17 @@ class SourceLog:
                     check_repository_id(store := open_store(link.url), link.repository_id)
                     self.forks += read_fork_records(store)
 
-    def check_fork_is_needed(self) -> None:
-        if not self.omission:
-            raise InputError(
-                f"repository={self.repository.url} is readable and has every confirmed change, so a fork "
-                "would only split the history; pass --take-over instead of --fork"
-            )
+    def check_fork_is_needed(self) -> str:
+        """Return why a log without an `omission` cannot be taken over. The probe changes no object."""
+        if self.omission:
+            return ""
+        try:
+            self.repository.check_conditional_writes()
+            if self.open_predecessor:
+                self.open_predecessor[0].check_conditional_writes()
+        except RepositoryError as error:
+            return str(error)
+        raise InputError(
+            f"repository={self.repository.url} is readable and has every confirmed change, so a fork "
+            "would only split the history; pass --take-over instead of --fork"
+        )

@@ -115,9 +115,9 @@ class StagedRestore:
         public_keys: tuple[bytes, ...],
         source: SourceLog,
     ) -> None:
-        if request.kind is RestoreKind.COPY:
-            source.check_fork_is_needed()
         self.warnings = ["no device acts on the policy until `fleetgrad rollout set`"]
+        if request.kind is RestoreKind.COPY and (write_error := source.check_fork_is_needed()):
+            self.warnings.append(f"the old cluster is not fenced, because a write failed: {write_error}")
         self._request = request
         self._archive = archive
         self._source = source
