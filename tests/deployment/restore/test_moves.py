@@ -279,3 +279,21 @@ def test_repository_that_refuses_writes_is_forked_with_every_change(cluster, mon
     warning = cluster.restore_source(source, "--fork")["warning"]
     assert "is not fenced" in warning and "is missing" not in warning
     assert sorted(cluster.read_state()[0]) == ["a", "b"]
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_half_filled_repository_is_forked_only_if_the_previous_one_is_lost(cluster, is_lost):
+    last_index = cluster.archive.head_index
+    cluster.enrol_device("b")
+    url = commit_move(cluster)
+    cluster.get_uploader(cluster.archive.state.repository).upload_segment(cluster.archive, last_index)
+    with pytest.raises(RepositoryError, match="Only if those are lost, --fork"):
+        cluster.restore_source(url, "--take-over")
+    if is_lost:
+        shutil.rmtree(cluster.repository_url)
+        assert "is missing" in cluster.restore_source(url, "--fork")["warning"]
+    else:
+        with pytest.raises(InputError, match=f"previous repository={cluster.repository_url} is readable"):
+            cluster.restore_source(url, "--fork")
+        cluster.take_over()
+    assert sorted(cluster.read_state()[0]) == (["a"] if is_lost else ["a", "b"])

@@ -18,6 +18,10 @@ from fleetgrad.storage.repository_history import attach_history, list_repository
 from fleetgrad.storage.repository_move import Closure, find_required_closure
 
 
+class _UnfilledRepositoryError(RepositoryError):
+    """The repository of an interrupted move has only a prefix of the log."""
+
+
 def _download_intact_prefix(repository: Repository, archive: Archive) -> None:
     """A search for the archive's head may fail at a later object, so read from the start."""
     head = None
@@ -69,7 +73,7 @@ class SourceLog:
             head = self._download_repository(repository)
             links = list_repository_links(archive) if archive.head_index else []
             if repository.repository_id not in [link.repository_id for link in links]:
-                raise RepositoryError(
+                raise _UnfilledRepositoryError(
                     f"repository={repository.url} ends at index={archive.head_index}, because its first "
                     "upload did not finish; restore from the cluster's previous repository, or from a backup"
                 )
@@ -87,6 +91,19 @@ class SourceLog:
             download_log(previous, archive)  # it refuses the log of a cluster that a takeover has replaced
             self.open_predecessor = previous, closure
 
+    def _extend_unfilled_log(self) -> None:
+        """Give a fork what the repositories that the prefix names still have. Refuse it if that is all."""
+        if link := self._archive.state.repository:
+            try:
+                self._follow_links(None)
+            except RepositoryError:
+                return
+            if not self._find_write_error():
+                raise InputError(
+                    f"this repository's first upload did not finish, and the previous repository={link.url} "
+                    "is readable; pass that URL and --take-over instead of --fork"
+                )
+
     def download_entries(self, request: RestoreRequest, first_repository: Repository | None = None) -> None:
         """Refuse a `request.kind` that does not fit what could be read.
 
@@ -98,26 +115,36 @@ class SourceLog:
         try:
             self._follow_links(first_repository)
         except RepositoryError as error:
+            is_unfilled = isinstance(error, _UnfilledRepositoryError)
             if not self._accepts_omission and self._archive.head_index:
-                error.args = (f"{error}. If that is permanent, --fork continues without the later changes",)
+                condition = "Only if those are lost" if is_unfilled else "If that is permanent"
+                error.args = (f"{error}. {condition}, --fork continues without the later changes",)
             if not (self._accepts_omission and self._archive.head_index):
                 raise
+            if is_unfilled:
+                self._extend_unfilled_log()
             self.omission = str(error)
             if link := self._archive.state.repository:
                 with contextlib.suppress(RepositoryError):
                     check_repository_id(store := open_store(link.url), link.repository_id)
                     self.forks += read_fork_records(store)
 
-    def check_fork_is_needed(self) -> str:
-        """Return why a log without an `omission` cannot be taken over. The probe changes no object."""
-        if self.omission:
-            return ""
+    def _find_write_error(self) -> str:
+        """Probe each repository that a takeover would write. That changes no object."""
         try:
             self.repository.check_conditional_writes()
             if self.open_predecessor:
                 self.open_predecessor[0].check_conditional_writes()
         except RepositoryError as error:
             return str(error)
+        return ""
+
+    def check_fork_is_needed(self) -> str:
+        """Return why a log without an `omission` cannot be taken over."""
+        if self.omission:
+            return ""
+        if write_error := self._find_write_error():
+            return write_error
         raise InputError(
             f"repository={self.repository.url} is readable and has every confirmed change, so a fork "
             "would only split the history; pass --take-over instead of --fork"
