@@ -6,5 +6,6 @@ A model tester saw each once. One status 409 on the fence failed the takeover, a
 Of outside-14 (0.8.0), the unit now has `OOMPolicy=continue` and advises an optional path, and the manual forbids archive classes and applies the manifest on the server; none of that was run.
 
 **Open.** A store that answers 403 for a missing key still passes `cluster init`. No fix was attempted; the one to try is to read a missing key at creation. Its expected failure is in tests/known_issues/test_storage.py.
+Of outside-14, the gateways' contact rings are still mapped files, whose preallocation a copy-on-write file system does not honour. No fix was attempted; the one to try is `nodatacow`.
 
 **Tests.** tests/repository/test_s3_store.py.
