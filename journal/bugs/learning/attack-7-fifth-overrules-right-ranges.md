@@ -1,4 +1,4 @@
-# attack-7: A fifth starts a correction on `inventory.toml`, whose ranges are right (open)
+# attack-7: A fifth starts a correction on `inventory.toml`, whose ranges are right (fixed in 0.9.0)
 
 Found by running `exaggeration` against the group's vote, which it did not move. The median's vote rose instead, and did so before that change too.
 The likely cause is that all honest shops share one weekly cycle and the members have every phase, so the honest median already has a part of the dissent that the limit allows.
@@ -10,4 +10,4 @@ The likely cause is that all honest shops share one weekly cycle and the members
 
 With the scenario's own fleet, whose rounds have 229 rows and not 54, 12 minutes gave a mean correction of 0.11 and a gain of 13.96. No longer run was made, and no fix was tried.
 
-`test_a_fifth_cannot_overrule_right_ranges` is expected to fail.
+[The vote now follows the adversary bound](attack-7-0.8.0-vote-follows-the-bound.md).
