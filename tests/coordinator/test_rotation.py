@@ -83,3 +83,26 @@ def test_default_rotation_that_an_operator_assigned_is_kept():
     coordinator.commit(Reconfiguration(coordinator.state.config, ("rotation_versions",)))
     assert run_windows(coordinator, 4, ACTIVE_AGENTS[:300], ACTIVE_AGENTS[300:]) < WINDOW_ROUNDS
     assert coordinator.state.config.rotation_versions == 30
+
+
+@pytest.mark.parametrize(
+    ("slow_count", "version_count", "expected_rotation"),
+    [(1000, 12, 60), (300, 12, 30), (1000, 32, 30)],
+    ids=["slow_fleet", "slow_minority", "change_would_move_the_block"],
+)
+def test_slow_rows_double_the_rotation_before_any_lacks_the_block(
+    slow_count, version_count, expected_rotation
+):
+    """bound-3: the submissions in transit follow the old rotation, so a later change causes more pauses."""
+    coordinator = create_steady_coordinator()
+    run_windows(coordinator, (version_count - 12) // WINDOW_ROUNDS, ACTIVE_AGENTS)
+    run_windows(coordinator, 8, ())
+    state, (gradient, _) = coordinator.state, coordinator.clients[0].create_submission().gradients.values()
+    candidates = [
+        Candidate(index, state.window.index, state.version - 5 * (index <= slow_count), bytes(8), gradient)
+        for index in select_agents_with_slot(ACTIVE_AGENTS, state.slot_span)
+    ]
+    for round_candidates in (candidates, []):
+        commit_local_round(coordinator.archive, coordinator.learner, SLOTS, round_candidates, 0.0)
+    assert coordinator.state.version == state.version + 1
+    assert coordinator.state.config.rotation_versions == expected_rotation
