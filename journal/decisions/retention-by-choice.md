@@ -8,6 +8,7 @@
 | **No retention by default** | Chosen |
 
 **Cost.** An archive grows by 9 GB a year with 250 rows, and by about 70 GB at full size, both from the manual's earlier measurements. A rejoin copies all of it.
+Snapshots are written only for pruning, so a takeover also replays the whole log, and one damaged old object blocks it. A model tester noticed that; snapshots without pruning are untried.
 
 **Existing clusters.** `cluster init` of 0.8.0 wrote `retention_days = 30.0` into each file, and into the repository for a takeover. That cannot be told from an operator's choice, and ignoring a line of the file would fill the disks of those who rely on it.
 So it stays in force, and the changelog says to delete it. The default is infinity rather than None, because replicas of 0.8.0 decode it as a number from the repository.
