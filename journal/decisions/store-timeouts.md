@@ -14,3 +14,6 @@
 
 **Retries.** Six, 0.5 to 2 s apart. The library's backoff is random and grows slowly, so the minimum delay sets how long an outage is bridged: at least 3 s. A minute, as suggested for commands, would hide an outage from the status for that long;
 a restore that still fails changes nothing, and can be repeated. The cost is that a refused connection is reported after about 9 s instead of 0.4 s.
+
+**A regression that CI found.** With a client of their own for uploads, a write directly followed the conflict of `cluster init`'s probe on the same connection, which MinIO had closed. obstore repeats no conditional write after that, so one run failed with
+`Connection reset by peer`. Before, a read came between them, and was retried. `create_object` now looks for the object and repeats the write.

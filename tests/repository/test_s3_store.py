@@ -1,5 +1,7 @@
 """The S3 store against a mock on loopback that is slow, throttles or fails. All bug IDs are of 0.8.0."""
 
+import socket
+import struct
 import threading
 import time
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
@@ -123,6 +125,26 @@ def test_write_has_a_checksum_and_is_repeated_after_a_concurrent_one_fails(serve
 
     server.serve_request = serve_request
     assert open_store("s3://bucket").create_object("key", b"data")
+
+
+@pytest.mark.parametrize("is_stored", [False, True])
+def test_write_is_repeated_unless_it_preceded_the_loss_of_its_connection(server, is_stored):
+    put_count = 0
+
+    def serve_request(request):
+        nonlocal put_count
+        put_count += request.command == "PUT"
+        request.read_body()
+        if request.command == "PUT" and put_count == 1:
+            request.connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            request.rfile.close()
+            request.connection.close()
+        else:
+            request.send_status(200 if request.command == "PUT" or is_stored else 404)
+
+    server.serve_request = serve_request
+    assert open_store("s3://bucket").create_object("key", b"data") != is_stored
+    assert put_count == 2 - is_stored
 
 
 def test_error_has_its_cause_and_no_secret(server, monkeypatch):

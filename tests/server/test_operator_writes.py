@@ -7,7 +7,9 @@ from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
+from typer.testing import CliRunner
 
+from fleetgrad.cli import agents
 from fleetgrad.coordinator.entries import LabelShare
 from fleetgrad.coordinator.rollout import MAX_LABEL_SHARE_COUNT, change_rollout, find_share
 from fleetgrad.errors import InputError
@@ -70,6 +72,15 @@ def test_lower_share_is_not_refused_for_a_concurrent_command(cluster):
     cluster.run_command("rollout", "set", 1)
     with pytest.raises(InputError, match="would undo"):  # it was no stop for its author
         cluster.answer_request(requests[3])
+
+
+def test_revocation_takes_only_the_exact_spelling_and_names_the_others(cluster):
+    cluster.run_command("agents", "enrol", cluster.write_devices({"c": "North"}))
+    arguments = ["revoke", "--label", "site=north", "--directory", str(cluster.operators[0])]
+    result = CliRunner().invoke(agents.application, arguments)
+    assert isinstance(result.exception, InputError) and "site=North" in str(result.exception)
+    assert [name for name, device in cluster.read_state()[0].items() if device.is_revoked] == ["a"]
+    assert cluster.run_command("agents", "revoke", "--label", "site=North")["revoked_count"] == 1
 
 
 def test_command_whose_first_request_is_delayed_does_not_undo_a_stop(cluster):

@@ -19,7 +19,9 @@ from fleetgrad.cli.admin_options import (
     parse_labels,
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
+from fleetgrad.config.labels import find_spelling, fold_labels, normalize_label
 from fleetgrad.config.switches import refuse_switch_columns
+from fleetgrad.coordinator.rollout import format_labels
 from fleetgrad.deployment.enrolment import (
     enrol_from_file,
     parse_public_key,
@@ -227,11 +229,27 @@ def revoke_devices(
 ) -> None:
     """Revoke devices permanently. Their pending submissions are never applied."""
     with confirm_changes(directory) as client:
-        counts = Counter[bool]()
-        for devices in _select_devices(client, names, label, file):
-            client.revoke_devices([device.name for device in devices], reason)
+        counts, labels, other_spellings = Counter[bool](), parse_labels(label or []), set[str]()
+        exact_labels = set(map(normalize_label, labels.items()))
+        for batch in _select_devices(client, names, label, file):
+            devices = [
+                d for d in batch if not labels or exact_labels <= set(map(normalize_label, d.labels.items()))
+            ]
+            exact_names = {device.name for device in devices}
+            other_spellings.update(
+                format_labels(find_spelling(device.labels, fold_labels(labels)) or {})
+                for device in batch
+                if device.name not in exact_names and not device.is_revoked
+            )
+            if devices:
+                client.revoke_devices([device.name for device in devices], reason)
             counts.update(device.is_revoked for device in devices)
         print_result({"revoked_count": counts[False], "already_revoked_count": counts[True]}, as_json)
+    if other_spellings:
+        raise InputError(
+            f"devices with the labels {sorted(other_spellings)} differ in letter case, and are not revoked, "
+            "because that is permanent; repeat the command with each spelling that you mean"
+        )
 
 
 @application.command("rotate-key")

@@ -55,6 +55,11 @@ def _describe_error(error: BaseException) -> str:
     return re.sub(r"://[^/\s]*@", "://", summary)
 
 
+def _is_connection_lost(error: UnreachableRepositoryError) -> bool:
+    """obstore does not repeat a conditional write then. A store may close a connection after a conflict."""
+    return "HTTP error" in str(error) and not re.search(r"TimedOut|after \d+ retries", str(error))
+
+
 class S3Store:
     """obstore reads the endpoint, the region and the credentials from the standard `AWS_*` variables."""
 
@@ -138,13 +143,19 @@ class S3Store:
             self._upload_seconds = 2 * seconds
 
     def create_object(self, key: str, data: bytes) -> bool:
+        last_error = UnreachableRepositoryError(f"repository={self.url} has a write of {key} in progress")
         for _ in range(_RETRY_COUNT):
-            if self._upload_object(key, data):
-                return True
+            try:
+                if self._upload_object(key, data):
+                    return True
+            except UnreachableRepositoryError as error:
+                if not _is_connection_lost(error):
+                    raise
+                last_error = error
             if self.has_object(key):  # status 409 means a concurrent write, which may yet fail
                 return False
             time.sleep(_MIN_RETRY_SECONDS)
-        raise UnreachableRepositoryError(f"repository={self.url} has a write of {key} in progress")
+        raise last_error
 
     def read_object(self, key: str) -> bytes | None:
         client = self._read_client
