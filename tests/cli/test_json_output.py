@@ -38,3 +38,11 @@ def test_output_of_an_environment_goes_to_standard_error(tmp_path):
     result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True, check=True)
     assert isinstance(json.loads(result.stdout), dict)
     assert "from Python" in result.stderr and "from a library" in result.stderr
+
+
+def test_command_runs_without_standard_error(tmp_path):
+    """report-6 (0.8.0)."""
+    settings = "--set policy.hidden_sizes=[16] --set policy.block_count=4 --set policy.initial_schedule=none"
+    command = f"'{sys.executable}' -m fleetgrad cluster init {settings} --json 2>&-"
+    result = subprocess.run(["sh", "-fc", command], cwd=tmp_path, stdout=subprocess.PIPE, check=True)
+    assert "repository" in json.loads(result.stdout.splitlines()[0])

@@ -148,6 +148,8 @@ def read_revisions(directory, header, *rows, **settings):
         ("event_id,start,end,status", ("1", 13, 17, "scheduled"), ("1", 13, 14, "cancelled")),
         ("eventID,start,end", ("1", 13, 17), ("1", 17, 19)),
         ("Event Number,start,end", ("1", 13, 17), ("1", 14, 16)),
+        ("Dispatch ID,start,end", ("ev-1", 13, 17), ("EV-1", 17, 19)),
+        ("event_id,start,end,region", ("1", 13, 17, "north"), ("1", 17, 19, "north;south")),
         ("id,start,end", ("a", 9, 10), ("a", 17, 18)),
         ("event_id,start,end,cancelled_at", ("1", 13, 17, ""), ("1", 13, 17, "2026-07-13 14:00")),
         ("event_id,start,end,region", ("1", 13, 17, "all"), ("1", 17, 19, "north")),

@@ -45,15 +45,3 @@ def test_job_refuses_an_event_that_free_text_cancels(tmp_path):
             "start,end,notes\n2026-07-13 16:00,2026-07-13 17:00,heat wave\n"
             "2026-07-14 16:00,2026-07-14 17:00,annulé\n"
         )
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="report-5 (0.8.0): they are not grouped")
-@pytest.mark.parametrize(
-    ("id_column", "later_regions"), [("event_id", "north;south"), ("dispatch_id", "north")]
-)
-def test_revisions_of_a_moved_event_are_refused(tmp_path, id_column, later_regions):
-    with pytest.raises(InputError):
-        InputFiles(tmp_path).read_event_hours(
-            f"{id_column},start,end,status,region\n101,2026-07-13 13:00,2026-07-13 17:00,scheduled,north\n"
-            f"101,2026-07-13 17:00,2026-07-13 19:00,completed,{later_regions}\n"
-        )

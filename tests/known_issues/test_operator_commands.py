@@ -1,8 +1,6 @@
 """Open bugs of the admin client and of the job's checks."""
 
 import errno
-import subprocess
-import sys
 from unittest.mock import Mock
 
 import pytest
@@ -66,12 +64,6 @@ def test_spelling_that_no_device_has_takes_no_share(tmp_path, monkeypatch):
     cluster.run_command("rollout", "set", 1)
     cluster.run_command("rollout", "set", 0.5, "--label", "site=north")
     assert [share.labels for share in cluster.archive.state.rollout.label_shares] == [{"site": "North"}]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="report-6 (0.8.0): sys.stderr is None")
-def test_json_output_needs_no_standard_error():
-    program = "from fleetgrad.cli.output import reserve_standard_output; reserve_standard_output()"
-    assert subprocess.run(["sh", "-c", '"$0" -c "$1" 2>&-', sys.executable, program]).returncode == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="members-3 (0.8.0): the check only reads")

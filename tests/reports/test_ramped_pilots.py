@@ -144,6 +144,44 @@ def test_period_begins_after_a_ramp_and_a_refusal_names_it():
         pilot.create_report(end_day=7)
 
 
+def is_covered_or_unreliable(report, expected_kwh):
+    effect = report.metrics["energy_kwh"]
+    is_covered = effect.difference.low <= expected_kwh <= effect.difference.high
+    return is_covered or effect.describe_direction() == "unreliable"
+
+
+@pytest.mark.parametrize("ramp_days", [0, 0.5])
+def test_stop_of_a_region_invents_no_effect(ramp_days):
+    """report-1."""
+    pilot = RampedPilot(effect_kwh=0.0)
+    pilot.set_share(3.5, 0.5)
+    pilot.control_kw[[labels.get("region") == "north" for labels in pilot.labels], 24 * 4 :] += 0.25
+    pilot.set_share(5.4, 0, ramp_days / 50, region="north")
+    assert is_covered_or_unreliable(pilot.create_report(), 0.0)
+
+
+@pytest.mark.parametrize("ramp_days", [0, 0.5])
+def test_opt_out_just_before_a_period_keeps_its_group(ramp_days):
+    """report-2."""
+    pilot = RampedPilot(effect_kwh=0.3)
+    pilot.set_share(3.5, 0.5)
+    acting, control = (np.flatnonzero(pilot.is_acting[:, -1] == arm)[:15] for arm in (True, False))
+    pilot.control_kw[[*acting, *control], 24 * 4 :] += 1
+    pilot.label_devices(5.4, acting.tolist(), opt_out="yes")
+    pilot.set_share(5.4, 0, ramp_days, opt_out="yes")
+    pilot.set_share(5.41, 0.52)
+    assert is_covered_or_unreliable(pilot.create_report(), 0.3)
+
+
+def test_ramp_to_all_devices_is_no_baseline():
+    """report-3."""
+    pilot = RampedPilot(effect_kwh=0.0)
+    pilot.effect_kw[..., : 24 * 7] = -4 / 24
+    pilot.set_share(3.0, 1.0, ramp_days=4)
+    pilot.set_share(7.5, 0.5)
+    assert is_covered_or_unreliable(pilot.create_report(), 0.0)
+
+
 def start_canary(seed=0):
     pilot = RampedPilot(seed, effect_kwh=-4)
     pilot.set_share(0, 1)
@@ -210,6 +248,7 @@ def create_random_pilot(seed):
                 pilot.set_share(day + 1e-6, 0.5, ramp_days)
             case "promote" if compares_canary:
                 pilot.promote_version(day, int(10 * day), 0.4)
+    pilot.control_kw[6:99, 24 * 4 :] += 0.25  # the north becomes hot once the pilot has begun
     pilot.control_kw[rng.random(pilot.control_kw.shape) < 0.005] = np.nan
     return pilot, effect_kwh, compares_canary
 

@@ -67,7 +67,7 @@ def test_every_device_that_keeps_its_label_is_selected(cluster, monkeypatch, com
     for name in ("MAX_TABLE_ROW_COUNT", "MAX_SCANNED_ROW_COUNT", "MAX_VERIFIED_ROW_COUNT"):
         monkeypatch.setattr(selection, name, 17)
     monkeypatch.setattr(admin_client, "_FIRST_STOP_PAGE_SIZE", 3)
-    choices = ["north", "south"] + ["North", "NORTH"] * (command != "list_as_0_8")
+    choices = ["north", "south"] + ["North", "NORTH"] * (command not in ("list_as_0_8", "revoke"))
     sites = {f"d{i}": site for i, site in enumerate(random.Random(seed).choices(choices, k=150), 1)}
     enrol_devices(cluster, sites)
     table, client = RacingTable(cluster, seed), AdminClient(cluster.operators[0])

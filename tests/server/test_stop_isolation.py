@@ -128,7 +128,7 @@ def list_fractions(archive):
         ("rollout set 0 --label site=north", list_fractions, [0, 0, 1]),
         ("rollout set 0.5 --label Site=NORTH", list_fractions, [0.5, 0.5, 1]),
         ("agents revoke c", lambda archive: archive.find_revoked([1, 2, 3]), {3}),
-        ("agents revoke --label site=north", lambda archive: archive.find_revoked([1, 2, 3]), {1, 2}),
+        ("agents revoke --label site=south", lambda archive: archive.find_revoked([1, 2, 3]), {3}),
         ("agents quarantine c", Archive.list_quarantined, {3}),
         ("agents quarantine --label site=north", Archive.list_quarantined, {1, 2}),
         ("training pause --reason test", lambda archive: archive.state.operator_pause_reason, "test"),

@@ -4,6 +4,6 @@ A model tester of the fix of user-11 found it with `rollout set 0 --json 2>&-`.
 
 **Cause.** `reserve_standard_output` calls `sys.stderr.fileno()`, and `sys.stderr` is None.
 
-**Open.** No fix was attempted. The fix to try is to use the null device then.
+**Fix.** Standard output is reserved only if both streams are open.
 
-**Test.** An expected failure in tests/known_issues/test_operator_commands.py.
+**Test.** `test_command_runs_without_standard_error` in tests/cli/test_json_output.py.

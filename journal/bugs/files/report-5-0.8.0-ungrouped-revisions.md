@@ -4,6 +4,6 @@ A model tester of the fix of user-5 found it. A shed of 1 kW was reported as a r
 
 **Cause.** Revisions are grouped only by equal target cells, and only under a few names of the ID's column.
 
-**Open.** No fix was attempted. The fix to try is to group rows whose targets intersect, and to refuse rows of any ID that differ in status.
+**Fix.** Rows are grouped by each item of their targets' lists, IDs ignore letter case, and more names count as an event's ID. A column such as `program_id` still does not, because its rows differ in status in any ordinary file.
 
-**Test.** An expected failure in tests/known_issues/test_input_files.py.
+**Test.** `test_revisions_of_one_event_are_refused` in tests/envs/test_event_rows.py.

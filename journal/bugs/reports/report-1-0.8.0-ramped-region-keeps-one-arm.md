@@ -4,6 +4,7 @@ A model tester of the fix of user-1 found it. A policy without effect got -2.00 
 
 **Cause.** `omit_switching_devices` deletes the region's acting devices, and its control devices are then taken for attrition.
 
-**Open.** No fix was attempted. The fix to try is to omit devices only for a ramp between two random shares.
+**Fix.** Devices are omitted only from a ramp that leaves both arms, of at least 20 devices that were not relabelled. Any other ramp counts as its result, like a command without one.
+The first fix caused this bug. Its random pilots missed it because no label's use changed over time; now one does.
 
-**Test.** An expected failure in tests/known_issues/test_ramped_reports.py.
+**Test.** `test_stop_of_a_region_invents_no_effect` in tests/reports/test_ramped_pilots.py.

@@ -4,6 +4,6 @@ A model tester of the fix of user-2 found it. An effect of +0.3 kWh was reported
 
 **Cause.** `omit_switching_devices` deletes them before the departures are judged, although their label selected them.
 
-**Open.** No fix was attempted. The fix to try is that of report-1, also for a relabelled device.
+**Fix.** That of report-1 (0.8.0).
 
-**Test.** An expected failure in tests/known_issues/test_ramped_reports.py.
+**Test.** `test_opt_out_just_before_a_period_keeps_its_group` in tests/reports/test_ramped_pilots.py.

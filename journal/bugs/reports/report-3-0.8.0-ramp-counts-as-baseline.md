@@ -4,6 +4,6 @@ A model tester of the fix of user-1 found it. A later week without effect got +0
 
 **Cause.** The baseline ends at the first random change, and a finished ramp has only its last fraction.
 
-**Open.** No fix was attempted. The fix to try is to end the baseline at any ramp too.
+**Fix.** The baseline ends at the first random share or ramp (`find_first_random_time`).
 
-**Test.** An expected failure in tests/known_issues/test_ramped_reports.py.
+**Test.** `test_ramp_to_all_devices_is_no_baseline` in tests/reports/test_ramped_pilots.py.

@@ -70,7 +70,7 @@ def _run_command(command: str) -> None:
         if _BLAS_COMMANDS & {command, " ".join(sys.argv[1:3])}:
             preload_blas()
         application = importlib.import_module(f"fleetgrad.cli.{command}").application
-        if "--json" in sys.argv and "--help" not in sys.argv:
+        if "--json" in sys.argv and "--help" not in sys.argv and sys.stdout and sys.stderr:
             from fleetgrad.cli.output import reserve_standard_output
 
             reserve_standard_output()

@@ -4,7 +4,7 @@ import logging
 import re
 from collections import defaultdict
 from collections.abc import Iterator
-from itertools import chain, pairwise
+from itertools import pairwise, product
 from pathlib import Path
 
 from fleetgrad.arrays import FloatArray
@@ -49,7 +49,10 @@ _ACTIVE_STATUS = re.compile(
 )
 _NO_EVENT = re.compile(f"(?i){FALSE}|none|normal|non.?event|baseline|control|forecast|proposed|tentative")
 
-_EVENT_ID_COLUMN = re.compile(r"((dr|oadr|ei)_?)?event_?(u?u?id|number|no|nr|ref|reference|key)|u?u?id|mrid")
+_EVENT_ID_COLUMN = re.compile(
+    r"(.*(event|evt|dispatch|activation|curtailment)|dr|call)_?(u?u?id|number|no|nr|ref|reference|key)"
+    r"|u?u?id|mrid"
+)
 _REVISION_COLUMN = re.compile(r".*(revision|modification|modified|updated|version).*")
 _MAX_POSTPONEMENT_SECONDS = 60 * DAY_SECONDS
 """Rows of one ID that are further apart are events of different seasons."""
@@ -108,15 +111,20 @@ def _group_revisions(table: Table, roles: Roles, file_format: FileFormat) -> Ite
     targets = [table.columns[name] for name in table.columns if TARGET_COLUMN.fullmatch(name)]
     revisions = [table.columns[name] for name in names if _REVISION_COLUMN.fullmatch(name)]
     for name in filter(_EVENT_ID_COLUMN.fullmatch, names):
-        events = defaultdict[str, defaultdict[tuple[str, ...], list[int]]](lambda: defaultdict(list))
+        events = defaultdict[str, list[int]](list)
         for index, event_id in enumerate(table.columns[name]):
-            events[event_id][tuple(texts[index].casefold() for texts in targets)].append(index)
-        for groups in (groups for event_id, groups in events.items() if event_id):
-            indexes = sorted(chain(*groups.values()))
+            events[event_id.casefold()].append(index)
+        for indexes in (indexes for event_id, indexes in events.items() if event_id and len(indexes) > 1):
+            groups = defaultdict[tuple[str, ...], list[int]](list)
+            for index in indexes:
+                cells = (re.split(r"\s*[,;|]\s*", texts[index].casefold()) for texts in targets)
+                for target in product(*cells):
+                    groups[target].append(index)
             is_revised = any(len({texts[index] for index in indexes}) > 1 for texts in revisions)
-            if is_revised or any(set(target) <= {"", "all"} for target in groups):
-                groups = defaultdict(list, {(): indexes})
-            yield from ((name, group) for group in groups.values() if len(group) > 1)
+            is_untargeted = any(set(target) <= {"", "all"} for target in groups)
+            yield from (
+                (name, group) for group in ([indexes] if is_revised or is_untargeted else groups.values())
+            )
 
 
 def _create_revision_error(table: Table, name: str, index: int, other_index: int) -> InputError:

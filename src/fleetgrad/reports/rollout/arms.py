@@ -24,6 +24,7 @@ from fleetgrad.reports.rollout.history import (
     SETTLING_SECONDS,
     ArmAssignment,
     ArmHistory,
+    find_first_random_time,
     is_random,
     list_changes,
     list_stage_times,
@@ -126,7 +127,7 @@ def _create_experiment(
     return Experiment(
         start,
         end,
-        min(change.unix_time for changes in histories for change in changes if is_random(change)),
+        min(map(find_first_random_time, histories)),
         np.array(list(selected)),
         np.array([arm.may_act for arm in selected.values()]),
         np.array([arm.fraction for arm in selected.values()]),

@@ -14,18 +14,17 @@ from statistics import mode
 from typing import NamedTuple
 
 from fleetgrad.reports.rollout.history import (
+    MIN_BATCH_SIZE,
     SETTLING_SECONDS,
     ArmAssignment,
     ArmHistory,
     DerivedArm,
+    find_first_random_time,
     is_random,
     is_random_sample,
     list_changes,
 )
 from fleetgrad.reports.rollout.randomization import BALANCE_TAIL_PROBABILITY
-
-_MIN_BATCH_SIZE = 20
-"""A command that selects fewer devices may select individuals, as a label for each customer does."""
 
 
 class AssignedArms(NamedTuple):
@@ -109,8 +108,8 @@ def assign_departed_devices(
         if is_random(last := changes[-1]) and last.fraction >= fraction:
             continue
         drawn_arms[item.name] = _draw_arm(item, changes, fraction)
-        is_bulk = command_sizes[last.unix_time] >= _MIN_BATCH_SIZE
-        is_predetermined = last.unix_time < next(filter(is_random, changes)).unix_time + SETTLING_SECONDS or (
+        is_bulk = command_sizes[last.unix_time] >= MIN_BATCH_SIZE
+        is_predetermined = last.unix_time < find_first_random_time(changes) + SETTLING_SECONDS or (
             is_bulk and not last.is_relabelled and not last.is_revoked
         )
         if not is_random(last):
@@ -144,7 +143,7 @@ def find_reassigned_devices(history: ArmHistory, start: float, end: float) -> se
     for batch in _group_by_command(departures):
         arms, batch_names = [item.arm for item in batch], {item.name for item in batch}
         may_be_attrition = not batch_names <= raised_names and _has_excess_acting(arms)
-        if len(batch) >= _MIN_BATCH_SIZE and not may_be_attrition and is_random_sample(arms):
+        if len(batch) >= MIN_BATCH_SIZE and not may_be_attrition and is_random_sample(arms):
             names |= batch_names
     return names
 

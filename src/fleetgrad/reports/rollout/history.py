@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Mapping, Sequence
 from itertools import pairwise
 from operator import itemgetter
@@ -17,6 +17,8 @@ SETTLING_SECONDS = HOUR_SECONDS
 """An online device learns of a new arm within this time."""
 MIN_STAGE_FRACTION = 0.1
 """Of the devices with a random arm. A change of fewer devices' share starts no stage."""
+MIN_BATCH_SIZE = 20
+"""A command that selects fewer devices may select individuals, as a label for each customer does."""
 
 
 class ArmAssignment(Protocol):
@@ -69,6 +71,11 @@ ArmHistory = Mapping[str, Sequence[ArmAssignment]]
 
 def is_random(arm: ArmAssignment) -> bool:
     return bool(0 < arm.fraction < 1)
+
+
+def find_first_random_time(changes: Sequence[ArmAssignment]) -> float:
+    """Return from when the device's threshold can have affected it. That includes a ramp from 0 to 1."""
+    return next(change.unix_time for change in changes if is_random(change) or change.ramp_steps)
 
 
 def is_random_sample(
@@ -153,20 +160,29 @@ def omit_switching_devices(history: ArmHistory, start: float, end: float) -> Arm
     """Return `history` for a period that begins during a ramp, without the devices that the ramp switches.
 
     Their thresholds select them, which are random. The others get the probability of acting among themselves.
+    That needs both arms, and a command that no arm has influenced. Any other ramp counts as its result.
     """
-    result = dict(history)
-    for name, changes in history.items():
-        index = sum(change.unix_time <= start for change in changes) - 1
-        if index < 0 or not (arm := changes[index]).ramp_steps or arm.ramp_steps[-1][0] <= start:
-            continue
-        if start < arm.switch_time <= end:
-            del result[name]
-            continue
+    indexes = {name: sum(c.unix_time <= start for c in changes) - 1 for name, changes in history.items()}
+    arms = {
+        name: arm
+        for name, index in indexes.items()
+        if index >= 0 and (arm := history[name][index]).ramp_steps and arm.ramp_steps[-1][0] > start
+        if not arm.is_relabelled
+    }
+    result, command_sizes = dict(history), Counter(arm.unix_time for arm in arms.values())
+    for name, arm in arms.items():
         low, high = sorted(
             arm.ramp_steps[bisect_right(arm.ramp_steps, time, key=itemgetter(0)) - 1][1]
             for time in (start, end)
         )
+        has_both_arms = low > 0 and high < 1
+        if command_sizes[arm.unix_time] < MIN_BATCH_SIZE or not (has_both_arms or is_random(arm)):
+            continue
+        if has_both_arms and start < arm.switch_time <= end:
+            del result[name]
+            continue
         may_act = arm.may_act == (arm.switch_time <= start)
-        constant_arm = DerivedArm(arm.unix_time, may_act, low and low / (low + (1 - high)), arm.is_relabelled)
-        result[name] = [*changes[:index], constant_arm, *changes[index + 1 :]]
+        fraction = low / (low + (1 - high)) if has_both_arms else 0.0
+        changes, index = history[name], indexes[name]
+        result[name] = [*changes[:index], DerivedArm(arm.unix_time, may_act, fraction), *changes[index + 1 :]]
     return result
