@@ -218,6 +218,18 @@ def test_other_stable_weights_start_a_new_comparison(command):
     assert_covered(report, 0.5, "higher")
 
 
+def test_ramp_of_the_rollout_does_not_split_a_canary_comparison():
+    """report-4."""
+    pilot = RampedPilot(effect_kwh=-4)
+    pilot.set_share(0, 0.4)
+    is_in_canary = pilot.promote_version(3.5, 5, 0.5)
+    pilot.effect_kw[is_in_canary, 24 * 4 :] += 0.5 / 24
+    pilot.set_share(3.6, 0.9, ramp_days=20)
+    report = pilot.create_report(compares_canary=True)
+    assert get_days(report) == (4, 14)
+    assert_covered(report, 0.5, "higher")
+
+
 def create_random_pilot(seed):
     """The effect is equal for all devices and days, so every valid comparison has the same true value."""
     effect_kwh = (0.0, -2.0, 0.5)[seed % 3]

@@ -124,8 +124,8 @@ def mark_nonrandom_arms(history: ArmHistory) -> ArmHistory:
 def list_stage_times(history: ArmHistory, end: float) -> list[float]:
     """Return the ascending start times of the stages before `end`. The first is minus infinity.
 
-    An enrolment starts no stage. Nor do devices that leave because of their arm, until half have left.
-    A ramp that starts a stage also starts one when it ends.
+    An enrolment starts no stage, nor does a ramp's step. Nor do devices that leave because of their arm,
+    until half have left. A ramp that starts a stage also starts one when it ends.
     """
     changes_by_time = defaultdict[float, list[tuple[str, ArmAssignment | None, ArmAssignment]]](list)
     for name, device_changes in history.items():
@@ -140,7 +140,9 @@ def list_stage_times(history: ArmHistory, end: float) -> list[float]:
             departed_arms
         )
         random_count += sum(is_random(new) - bool(old and is_random(old)) for _, old, new in items)
-        new_names = [name for name, old, new in items if old and is_random(new)]
+        new_names = [
+            name for name, old, new in items if old and is_random(new) and new.switch_time != unix_time
+        ]
         assigned_names.update(new_names)
         departure_count += len(departed_arms)
         is_assignment = new_names and (

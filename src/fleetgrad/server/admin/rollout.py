@@ -240,7 +240,9 @@ def list_canary_arms(
         if change.may_act and (count := bisect_right(promotion_times, unix_time)):
             policy = promotions[count - 1][1]
             arm = arm._replace(
-                may_act=is_canary(policy, compute_agent_id(name)), fraction=policy.canary_fraction
+                may_act=is_canary(policy, compute_agent_id(name)),
+                fraction=policy.canary_fraction,
+                switch_time=unix_time if unix_time == change.switch_time else -math.inf,
             )
         if not arms or arms[-1][1:] != arm[1:]:
             arms.append(arm)
