@@ -14,11 +14,10 @@ from fleetgrad.coordinator.entries import (
     Step,
 )
 from fleetgrad.coordinator.job import find_job_part
-from fleetgrad.coordinator.validation import MAX_ENTRY_BYTES
 from fleetgrad.policy.update_codec import encode_update
 
-MAX_UPDATE_BYTES = MAX_ENTRY_BYTES - (16 << 10)
-"""The remainder is for the reason, the optimizer's state and the entry's header."""
+MAX_UPDATE_BYTES = 1_000_000
+"""The remainder of `MAX_ENTRY_BYTES` is for the reason, the optimizer's state and the entry's header."""
 
 
 def _get_source_version(entry: Entry) -> int:
