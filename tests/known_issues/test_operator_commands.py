@@ -4,20 +4,14 @@ import errno
 from unittest.mock import Mock
 
 import pytest
-from cryptography.hazmat.primitives.serialization import Encoding
 
-from fleetgrad.coordinator.entries import Role
 from fleetgrad.coordinator.job import Job
 from fleetgrad.coordinator.job_inputs import EnvironmentMismatchError, capture_job, load_job
 from fleetgrad.coordinator.rollout import find_share
-from fleetgrad.deployment.certificates import create_operator_identity
 from fleetgrad.errors import InputError
-from fleetgrad.server.admin import api
-from fleetgrad.server.admin.changes.writes import plan_write
 from fleetgrad.server.admin_client import AdminClient
 from tests.envs.test_code_digests import CONFIG, install_limits  # noqa: F401, because it is a fixture
 from tests.server.operator_harness import ArchiveCluster
-from tests.server.test_operators import Operators
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="user-10 (0.8.0): the client is exact")
@@ -40,21 +34,6 @@ def test_changed_data_file_of_an_environment_is_detected(tmp_path, install_limit
     install_limits(source)
     with pytest.raises(EnvironmentMismatchError):
         load_job(Job(captured.config, captured.inputs), captured.basis.spec)
-
-
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="members-2 (0.8.0): it leaves no entry")
-def test_delayed_addition_does_not_undo_the_revocation_of_a_revoked_operator(tmp_path, monkeypatch):
-    operators = Operators(ArchiveCluster(tmp_path, monkeypatch))
-    archive, caller = operators.cluster.archive, operators.built_in
-    operators.add_operator("ann")
-    operators.commit_request(caller, api.RevokeOperator, "ann", "")
-    certificate = create_operator_identity("ann").certificate.public_bytes(Encoding.DER)
-    addition = api.AddOperator(api.WriteId(b"a" * 16, archive.head_index), "ann", Role.VIEWER, certificate, 1)
-    revocation = api.RevokeOperator(api.WriteId(b"b" * 16, archive.head_index), "ann", "")
-    if entry := plan_write(archive, revocation, caller=caller).entry:
-        archive.append_entries([entry])
-    with pytest.raises(InputError, match="would undo"):
-        plan_write(archive, addition, caller=caller)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="stop-8 (0.8.0): the typed spelling stays")

@@ -379,3 +379,18 @@ def test_restore_from_before_a_revocation_does_not_undo_it(operators, has_reposi
 def test_certificate_that_could_pose_as_another_is_refused(operators, identity):
     with pytest.raises(InputError, match="is not one that"):
         operators.add_operator("ann", identity)
+
+
+def test_delayed_addition_does_not_undo_the_revocation_of_a_revoked_operator(tmp_path, monkeypatch):
+    """members-2 (0.8.0)."""
+    operators = Operators(ArchiveCluster(tmp_path, monkeypatch))
+    archive, caller = operators.cluster.archive, operators.built_in
+    operators.add_operator("ann")
+    operators.commit_request(caller, api.RevokeOperator, "ann", "")
+    certificate = create_operator_identity("ann").certificate.public_bytes(Encoding.DER)
+    addition = api.AddOperator(api.WriteId(b"a" * 16, archive.head_index), "ann", Role.VIEWER, certificate, 1)
+    revocation = api.RevokeOperator(api.WriteId(b"b" * 16, archive.head_index), "ann", "")
+    if entry := plan_write(archive, revocation, caller=caller).entry:
+        archive.append_entries([entry])
+    with pytest.raises(InputError, match="would undo"):
+        plan_write(archive, addition, caller=caller)

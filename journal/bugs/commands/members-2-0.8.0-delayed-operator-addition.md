@@ -4,6 +4,6 @@ A model tester delayed the addition with a proxy. The revocation exited with 0, 
 
 **Cause.** Revoking a revoked name commits no entry, so the addition finds no conflict.
 
-**Open.** No fix was attempted. The fix to try is to commit that entry anyway, and to compare the names of a conflict without letter case.
+**Fix.** A repeated revocation is an entry too, and the conflict ignores letter case.
 
-**Test.** An expected failure in tests/known_issues/test_operator_commands.py.
+**Test.** `test_delayed_addition_does_not_undo_the_revocation_of_a_revoked_operator` in tests/server/test_operators.py.

@@ -84,12 +84,14 @@ def add_operator(operators: Sequence[Operator], operator: Operator, unix_time: f
 
 def revoke_operator(
     operators: Sequence[Operator], name: str, authority_digest: bytes, reason: str
-) -> OperatorChange | None:
-    """Return None if `name` is already revoked. Of several spellings, only the last added can be active."""
+) -> OperatorChange:
+    """Of several spellings, only the last added can be active.
+
+    A repetition is recorded too, so that it refuses a delayed addition.
+    """
     records = index_operators(operators, authority_digest).values()
     if not (matches := [other for other in records if other.name.casefold() == name.casefold()]):
         raise InputError(f"name={name!r} is not an operator; see `fleetgrad operators list`")
-    if not (operator := next((other for other in reversed(matches) if not other.is_revoked), None)):
-        return None
+    operator = next((other for other in reversed(matches) if not other.is_revoked), matches[-1])
     others = [other for other in operators if other.name != operator.name]
     return OperatorChange(operator.name, (*others, replace(operator, is_revoked=True)), reason)

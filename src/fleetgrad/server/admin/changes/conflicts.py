@@ -80,7 +80,7 @@ def _is_undone(archive: Archive, request: api.WriteRequest, body: EntryBody, uns
         case Rollout() | RolloutCommand(), Rollout() | RolloutCommand():
             return not (isinstance(request, api.SetRollout) and _is_lower_share(archive, request))
         case OperatorChange(name), OperatorChange(unseen_name):
-            return name == unseen_name and isinstance(request, api.AddOperator)
+            return name.casefold() == unseen_name.casefold() and isinstance(request, api.AddOperator)
         case Promotion(), Promotion() | Rollback():
             return True
         case Rollback(source_version), Promotion(policy):
