@@ -31,6 +31,7 @@ from fleetgrad.learning.defence.majority import (
     PROBE_DECAY,
     REJECTION_DECAY,
     MajorityState,
+    average_dissents,
     compute_dissents,
     encode_majority_state,
     is_simulator_supported,
@@ -70,6 +71,7 @@ class _Vote(NamedTuple):
     predicted_medians: FloatArray
     dissents: FloatArray
     member_deviations: FloatArray
+    lag_offsets: FloatArray
 
 
 class NaturalGradientLearner:
@@ -137,7 +139,7 @@ class NaturalGradientLearner:
             if self._simulator.mode.moves_policy and self._config.fleet_weight:
                 vote = self._collect_vote(reference, batch, rows, scales)
                 devices = reference.device_history.get_averages(batch.agent_indexes)
-                devices = devices._replace(dissents=devices.add_values(devices.dissents, vote.dissents))
+                devices = average_dissents(devices, vote.dissents, vote.lag_offsets)
             weighting_basis = reference.create_weighting_basis(batch.adversary_bound)._replace(
                 devices=devices
             )
@@ -255,7 +257,7 @@ class NaturalGradientLearner:
             member_projections, lag_offsets, reference.step_rule.own_projection, self._simulator.signal_ratio
         )
         dissents = compute_dissents(reference.majority.correction, projections, medians)
-        return _Vote(projections, medians, dissents, member_projections.std(axis=0))
+        return _Vote(projections, medians, dissents, member_projections.std(axis=0), lag_offsets)
 
     def _advance_state(
         self, reference: Reference, aggregate: Aggregate, majority: MajorityState, members: tuple[int, ...]

@@ -24,6 +24,8 @@ _SUPPORT_TOLERANCE = 0.07
 """Further, for support below the median member's. It ends at a full correction, which would decay."""
 _MIN_SUPPORT_RATIO = 0.2
 """Noisier rows support a simulator less than its members do. With this much, that starts no correction."""
+_MAX_LAG_OFFSET = 0.1
+"""After a long step, the allowance for lag hides any dissent. Averaging it in would hide later ones too."""
 _MIN_DEVIATION = 0.1
 _RISE_RATE, _FALL_RATE = 0.6, 0.02
 """The change of the correction in one step, per standard deviation of the members."""
@@ -103,6 +105,14 @@ def compute_dissents(correction: float, projections: FloatArray, predicted_media
     probe_median, opposing_median, supporting_median = predicted_medians
     limits = [probe_median, min(opposing_median, supporting_median + _SUPPORT_TOLERANCE * (1 - correction))]
     return np.asarray(projections - limits - _DISSENT_TOLERANCES)
+
+
+def average_dissents(
+    devices: DeviceAverages, dissents: FloatArray, lag_offsets: FloatArray
+) -> DeviceAverages:
+    """Add the round's `dissents` to the averages, except on an axis with a large allowance for lag."""
+    values = np.where(lag_offsets > _MAX_LAG_OFFSET, devices.dissents, dissents)
+    return devices._replace(dissents=devices.add_values(devices.dissents, values))
 
 
 def is_simulator_supported(
