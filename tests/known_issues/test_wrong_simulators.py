@@ -36,3 +36,10 @@ def test_bias_of_all_fitted_models_keeps_nine_tenths_of_the_gain():
         return report.final_return - report.thermostat_return
 
     assert measure_gain(mass_factor=3) > 0.9 * measure_gain(mass_factor=1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="margin-5 (0.8.0): lag hides a pilot's dissent")
+def test_a_fifth_cannot_keep_a_wrong_simulator_in_control_of_a_pilot():
+    overrides = ["hours=0.2", "seed=7101", "fleet.online_count=50", "fleet.enrolled_count=50"]
+    report = simulate("ice_store", *overrides, "fleet.attack=member_selection")
+    assert report.mean_diagnostics["simulator_correction"] > 0.4
