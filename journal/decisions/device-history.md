@@ -1,6 +1,6 @@
 # The vote and the majority's step use evidence over each device's rounds
 
-It fixes margin-5 (0.8.0), attack-7 and attack-5. [The matrix](matrix-0.8.0.md) has the runs before and after.
+It narrows margin-5 (0.8.0), and fixes attack-7 and attack-5. [The matrix](matrix-0.8.0.md) has the runs before and after.
 
 **Method.** A gain here is the return minus that of version 0. `ice` is `ice_store.toml`, where a right simulator gains 2.0. A **loop** run has the real learner, encoding and attacks and no protocol:
 60 rounds of 40 or 140 rows, a quarter of them adversarial, with lags of 0 to 2. A **replay** applies a rule to the recorded rows of another run, so it has no feedback. Each figure is one run.
@@ -68,11 +68,27 @@ One round is not enough: the coalition test chose an honest cluster in 5 of 12 r
 
 So graded attacks, which do not side with the simulator, meet only the tails, as in 0.8.0. The loadings do find them: without the last condition they kept 0.15 to 0.7 of their weight. What is missing is a way to tell them from an honest minority.
 
+## Lag in a pilot
+
+A model tester found that the first version left an **honest** pilot of 50 devices at -4.75 on 2 of 11 seeds, where 0.8.0 recovered (learner-2 of the fixes).
+From version 1 to 6, the median row was one long step behind. The allowance for that lag was 0.3 to 0.5, and hid the dissent in both releases. But it also drove the averages to -0.3, which then hid the weak dissent that follows saturation.
+A round with an allowance above 0.1 now leaves the averages unchanged.
+
+| Honest, 50 devices, after 30 minutes | Seed 7102 | 7103 | 7104 |
+|---|---|---|---|
+| 0.8.0 | -1.64 | 1.76 | 0.58 |
+| The first version | -4.75 | 1.63 | -0.67 |
+| **Without those rounds** | 1.15 | 1.47 | 1.46 |
+
+The tester's other seed, 7122, still stays at -4.88. **Nor does it help under attack** (learner-1): seed 7101 stays at -5.46 with no correction. A tenth of the step in such rounds raised `θ` on both seeds tried, but they ended at -1.39 and -1.36, and honest runs at 0.37 and -0.39.
+It would also act in many rounds of right simulators, so it was dropped. Untried: an allowance for each row's own lag, and comparing a lagging row along the members' direction at its own version.
+
 ## Costs and limits
 
 - A version's state grows by under 6 bytes for each device of a small fleet, and by at most 8 KB. The step has up to seven more products of the rows with a vector for the loadings, and eight for the weights. Its time was not measured.
 - An honest group of up to a third about which the simulator is right can lose weight. Honest `reversed_mixer` had 7.48, 6.75 and 7.28, against 7.59, 7.47 and 7.32.
 - The averages delay the end of a correction. Honest `charger` has 1.02 after 30 minutes, against 1.10.
+- `MAX_UPDATE_BYTES` reserves 16 KiB for the state and the reason. With blocks above about 1,500 coefficients, a full history can exceed that.
 - A device that rarely returns has no history. A sampled fleet of millions therefore has the new quantile, but hardly any averages or groups. No such fleet was run.
 - In one replay, a worst-case fifth hid the dissent of `freezer` with 1,000 devices entirely. 0.8.0's vote also stayed below 0.5 there.
 - No attack was written against the loadings. Untried: adversaries who change devices, split into three groups, or hold their support for `g` at the honest level.
@@ -82,6 +98,6 @@ So graded attacks, which do not side with the simulator, meet only the tails, as
 
 | Test | Change |
 |---|---|
-| `test_takeover_raises_a_lasting_alert_and_devices_refuse_its_policy` | It sampled the round ten after the alert. On seed 4 the alert now comes earlier and the takeover is slower, so the gain was then -0.5, in the band that devices accept. If the gain first falls after round 4, the same assertion now applies 7 rounds into the fall, and the alert must last until then. This is looser for those seeds. |
-| `test_failover_before_every_trusted_step_changes_no_version` | The limit of 512 bytes omits the history, which has its own limit of 6 bytes for each device |
+| `test_takeover_raises_a_lasting_alert_and_devices_refuse_its_policy` | Unchanged, but seed 4 with ranges is now a strict expected failure. The alert comes earlier and the takeover is slower, so ten rounds later the gain is near -0.5, and devices act in a quarter of their episodes. A replacement that timed the refusal from the fall of the gain was reverted, after a model reviewer judged it weaker |
+| `test_failover_before_every_trusted_step_changes_no_version` | The limit for the whole state rose from 512 to 768 bytes, which is a cost of the history. The rest keeps its 512 |
 | The vote's tests in `test_majority.py` and `test_right_simulator.py` | The same cases and limits, with the new signatures |

@@ -43,3 +43,13 @@ def test_a_fifth_cannot_keep_a_wrong_simulator_in_control_of_a_pilot():
     overrides = ["hours=0.2", "seed=7101", "fleet.online_count=50", "fleet.enrolled_count=50"]
     report = simulate("ice_store", *overrides, "fleet.attack=member_selection")
     assert report.mean_diagnostics["simulator_correction"] > 0.4
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="learner-2 (0.8.0): an honest pilot is not heard"
+)
+def test_honest_pilot_overrules_a_wrong_simulator():
+    report = simulate(
+        "ice_store", "hours=0.5", "seed=7122", "fleet.online_count=50", "fleet.enrolled_count=50"
+    )
+    assert report.final_return > report.curve[0].mean_return

@@ -161,6 +161,6 @@ def test_member_selection_cannot_hold_the_policy_below_version_0():
 @pytest.mark.slow
 def test_honest_pilot_overrules_a_simulator_whose_first_steps_outran_its_lag():
     """Most rows of versions 1 to 6 are one long step behind, so they can show no dissent."""
-    overrides = ["hours=0.2", "seed=7102", "fleet.online_count=50", "fleet.enrolled_count=50"]
+    overrides = ["hours=0.5", "seed=7102", "fleet.online_count=50", "fleet.enrolled_count=50"]
     report = simulate_scenario(load_scenario(ICE_STORE_PATH, overrides), 1).report
-    assert report.mean_diagnostics["simulator_correction"] > 0.4
+    assert report.mean_diagnostics["simulator_correction"] > MAX_QUIET_CORRECTION

@@ -109,7 +109,7 @@ def test_failover_before_every_trusted_step_changes_no_version():
     assert restarted.context.optimizer_state == steady.context.optimizer_state
     state = decode_optimizer_state(steady.context.optimizer_state, 10)
     assert len(encode_optimizer_state(state._replace(device_history=b""))) < 512
-    assert 0 < len(state.device_history) < 6 * 40
+    assert state.device_history and len(steady.context.optimizer_state) < 768  # 512, and 40 devices' history
 
 
 @pytest.mark.parametrize("task", [None, GroupedTask()])

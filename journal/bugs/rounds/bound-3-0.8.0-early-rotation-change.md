@@ -16,7 +16,7 @@ Most rows of a step are honest, so a fifth cannot cause it. The entry type and t
 | **The early change** | 104 | 8% | 161 |
 | `rotation_versions = 60` from the start | 123 | 4% | 168, and two thirds from 104 |
 
-A default of 60 was not chosen. It would halve the blocks trained per hour in every fleet, and no full-size run measured that. On `inventory.toml`, one honest hour gained 21.06 with it and 21.13 without.
+A default of 60 was not chosen. It would halve the blocks trained per hour in every fleet, and no full-size run measured that. On `inventory.toml`, one honest hour gained 21.06 with it and 21.13 without. On `year.toml` with layers of 64, it gained 0.57 and 0.61.
 
 **Open.** Most of rounds 60 to 160 still pause. Until round 100 that does not depend on the rotation; the likely cause is that slow devices are still joining.
 A slow fleet that did not pause in its first 30 versions, or that an earlier release started, has only the late trigger.
