@@ -55,6 +55,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [dashboard-health](decisions/dashboard-health.md): A dashboard that never looks healthier than the cluster
 - [defence](decisions/defence.md): The defence
 - [device-check](decisions/device-check.md): The controller's own check of a version
+- [device-history](decisions/device-history.md): The vote and the majority's step use evidence over each device's rounds
 - [device-reports](decisions/device-reports.md): What devices report
 - [earlier-matrices](decisions/earlier-matrices.md): The attack matrices of releases 0.2.0 and 0.3.0
 - [election-timeouts](decisions/election-timeouts.md): The tail of failover
@@ -98,10 +99,12 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [matrix-0.4.0](decisions/matrix-0.4.0.md): The attack matrix of release 0.4.0
 - [matrix-0.6.0](decisions/matrix-0.6.0.md): The attack matrix of 0.6.0
 - [matrix-0.7.0](decisions/matrix-0.7.0.md): A short attack matrix for 0.7.0
+- [matrix-0.8.0](decisions/matrix-0.8.0.md): A screening matrix of 0.8.0, and of the learner with device histories
 - [membership](decisions/membership.md): Keep the membership in the log, and reconcile etcd with it one change at a time
 - [monitoring-without-wall-clocks](decisions/monitoring-without-wall-clocks.md): A version's age comes from closed rounds and a monotonic clock, and probes allow for the round trip
 - [offline-root-key](decisions/offline-root-key.md): An offline root signs each server key, and a replacement restarts everything that depends on the key
 - [one-round-trip](decisions/one-round-trip.md): A session on a 600 s link
+- [one-rule-for-removals](decisions/one-rule-for-removals.md): One rule for removals
 - [operator-roles](decisions/operator-roles.md): An operator is a self-signed certificate in the log, and every endpoint declares its role
 - [outages](decisions/outages.md): The first version after an outage
 - [past-measurements](decisions/past-measurements.md): Measurements before the final code of 0.8.0
@@ -183,8 +186,11 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [client-1a](bugs/agent/client-1a-clock-steps-exceed-budget.md),
 [client-2](bugs/agent/client-2-restore-overflows-32-bit-agent.md),
 [client-4](bugs/agent/client-4-blocked-disk-hides-stop.md),
+[clients-3](bugs/agent/clients-3-0.8.0-start-on-a-blocked-disk.md),
 [clients-3](bugs/agent/clients-3-failing-listener-hides-rollback.md),
+[clients-4](bugs/agent/clients-4-0.8.0-clock-step-with-long-rounds.md),
 [clients-4](bugs/agent/clients-4-version-0-of-several-parts.md),
+[clients-5](bugs/agent/clients-5-0.8.0-stop-after-a-new-key.md),
 [clients-7](bugs/agent/clients-7-rollback-reply-without-part.md),
 [clients-8](bugs/agent/clients-8-lease-renewed-before-rollback.md),
 [clients-9](bugs/agent/clients-9-failing-source-hides-stop.md),
@@ -204,6 +210,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [field-10](bugs/agent/field-10-signals-under-memory-limit.md),
 [field-13](bugs/agent/field-13-http-at-task-limit.md),
 [field-14](bugs/agent/field-14-replayed-counter-delays-policy.md),
+[firmware-4](bugs/agent/firmware-4-0.8.0-resumed-lease-without-polls.md),
 [firmware-4](bugs/agent/firmware-4-revocation-on-full-disk.md),
 [firmware-7](bugs/agent/firmware-7-budget-allows-no-request.md),
 [firmware-8](bugs/agent/firmware-8-runtime-stops-silently.md),
@@ -230,16 +237,25 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 
 ### audits
 
+[checkers-1](bugs/audits/checkers-1-0.8.0-withheld-leases-and-new-entries.md),
+[listed-21](bugs/audits/listed-21-unexplained-observations.md),
+[listed-27](bugs/audits/listed-27-0.8.0-lost-decision-test.md),
+[listed-32](bugs/audits/listed-32-0.8.0-refusals-after-a-release.md),
+[listed-33](bugs/audits/listed-33-weak-tests.md),
 [recorded-9](bugs/audits/recorded-9-earlier-releases-break-promises.md),
 [recorded-30](bugs/audits/recorded-30-reduced-load-and-slow-markers.md),
 [recorded-32](bugs/audits/recorded-32-old-fleet-crashed-in-audit.md),
-[recorded-37](bugs/audits/recorded-37-paths-never-run.md)
+[recorded-37](bugs/audits/recorded-37-paths-never-run.md),
+[review-17](bugs/audits/review-17-0.8.0-audit-without-commands.md),
+[review-19](bugs/audits/review-19-0.8.0-starved-branches.md)
 
 ### c-client
 
 [clients-1](bugs/c-client/clients-1-c-fetch-returns-rolled-back-version.md),
+[clients-2](bugs/c-client/clients-2-0.8.0-blocked-disk.md),
 [clients-2](bugs/c-client/clients-2-c-fetch-forgets-rollback.md),
 [clients-5](bugs/c-client/clients-5-c-submit-blocks-stop.md),
+[clients-6](bugs/c-client/clients-6-0.8.0-submit-misses-slot.md),
 [clients-6](bugs/c-client/clients-6-c-state-faults.md),
 [devices-1](bugs/c-client/devices-1-c-submit-applies-twice.md),
 [devices-3](bugs/c-client/devices-3-0.8.0-submit-applied-twice.md),
@@ -248,6 +264,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [devices-10](bugs/c-client/devices-10-0.8.0-example-without-parameters.md),
 [field-7](bugs/c-client/field-7-c-submit-holds-lock.md),
 [field-8](bugs/c-client/field-8-c-gradient-is-stale-without-fetch.md),
+[firmware-3](bugs/c-client/firmware-3-0.8.0-queries-replace-polls.md),
 [firmware-5](bugs/c-client/firmware-5-c-read-only-state-hides-stop.md),
 [firmware-11](bugs/c-client/firmware-11-c-gradient-lacks-active-block.md),
 [firmware-12](bugs/c-client/firmware-12-c-fetch-delays-stop.md),
@@ -278,6 +295,8 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [limits-8](bugs/commands/limits-8-0.8.0-lower-share-refused.md),
 [limits-9](bugs/commands/limits-9-0.8.0-concurrent-enrolments.md),
 [load-1](bugs/commands/load-1-rollout-log-traceback.md),
+[members-2](bugs/commands/members-2-0.8.0-delayed-operator-addition.md),
+[members-3](bugs/commands/members-3-0.8.0-unwritable-output-directory.md),
 [operator-1](bugs/commands/operator-1-abandoned-write.md),
 [operator-3](bugs/commands/operator-3-partial-enrolment.md),
 [operator-9](bugs/commands/operator-9-exclusions-lock-rollout.md),
@@ -289,16 +308,24 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [recorded-5](bugs/commands/recorded-5-memory-limit-hang.md),
 [recorded-15](bugs/commands/recorded-15-server-key-cannot-be-revoked.md),
 [recorded-24](bugs/commands/recorded-24-small-leftovers.md),
+[report-6](bugs/commands/report-6-0.8.0-closed-standard-error.md),
 [reports-11](bugs/commands/reports-11-partial-enrolment.md),
+[restore-8](bugs/commands/restore-8-0.8.0-operator-trusts-old-authority.md),
 [review-11](bugs/commands/review-11-0.8.0-ended-ramps-count.md),
 [scale-2](bugs/commands/scale-2-large-rollback.md),
+[stop-1](bugs/commands/stop-1-0.8.0-new-spelling-escapes.md),
+[stop-8](bugs/commands/stop-8-0.8.0-unused-spelling-ramp.md),
 [storage-1](bugs/commands/storage-1-0.8.0-hung-repository-blocks-stop.md),
 [storage-4](bugs/commands/storage-4-0.8.0-verify-times-out.md),
+[tools-1](bugs/commands/tools-1-0.8.0-delayed-write-undoes-later-command.md),
 [tools-4](bugs/commands/tools-4-0.8.0-refusal-after-commit.md),
 [tools-5](bugs/commands/tools-5-0.8.0-operator-letter-case.md),
 [tools-7](bugs/commands/tools-7-shares-rewritten-by-old-replica.md),
+[tools-9](bugs/commands/tools-9-0.8.0-rehearsal-updates-files.md),
 [tools-9](bugs/commands/tools-9-small-wrong-answers.md),
+[tools-10](bugs/commands/tools-10-0.8.0-rotation-blocks-commands.md),
 [user-10](bugs/commands/user-10-0.8.0-label-letter-case.md),
+[user-11](bugs/commands/user-11-0.8.0-json-shares-output.md),
 [user-12](bugs/commands/user-12-0.8.0-text-formula-names.md)
 
 ### controller
@@ -384,6 +411,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [preamble-4](bugs/files/preamble-4-tariff-class-refused.md),
 [preamble-5](bugs/files/preamble-5-included-levies-refused.md),
 [preamble-6](bugs/files/preamble-6-power-after-name-ignored.md),
+[report-5](bugs/files/report-5-0.8.0-ungrouped-revisions.md),
 [reports-1](bugs/files/reports-1-export-column-added.md),
 [reports-8](bugs/files/reports-8-file-misreads.md),
 [runbook-2](bugs/files/runbook-2-dated-title-refused.md),
@@ -403,13 +431,17 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [tools-2](bugs/files/tools-2-rows-above-header.md),
 [user-5](bugs/files/user-5-0.8.0-revised-event-counts-twice.md),
 [user-6](bugs/files/user-6-0.8.0-weather-in-another-zone.md),
-[user-9](bugs/files/user-9-0.8.0-tariff-minute.md)
+[user-9](bugs/files/user-9-0.8.0-tariff-minute.md),
+[user-13](bugs/files/user-13-0.8.0-two-services-of-one-account.md),
+[user-14](bugs/files/user-14-0.8.0-uncovered-monday.md),
+[user-15](bugs/files/user-15-0.8.0-hour-ending-events.md)
 
 ### jobs
 
 [admin-2](bugs/jobs/admin-2-penalty-hides-changed-reward.md),
 [core-2](bugs/jobs/core-2-smooth-change-of-code.md),
 [core-5](bugs/jobs/core-5-nan-setting.md),
+[firmware-1](bugs/jobs/firmware-1-0.8.0-stable-origin-of-a-repetition.md),
 [firmware-2](bugs/jobs/firmware-2-update-changes-spaces.md),
 [leads-3](bugs/jobs/leads-3-0.8.0-origin-of-a-job-update.md),
 [learning-8](bugs/jobs/learning-8-code-changed-with-ranges.md),
@@ -433,16 +465,22 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [attack-2](bugs/learning/attack-2-fifth-overrules-a-noisy-fleets-simulator.md),
 [attack-5](bugs/learning/attack-5-veto-ends-a-correction.md),
 [attack-6](bugs/learning/attack-6-shared-bias-of-fitted-models.md),
+[attack-7](bugs/learning/attack-7-0.8.0-vote-follows-the-bound.md),
 [attack-7](bugs/learning/attack-7-fifth-overrules-right-ranges.md),
 [calibration-2](bugs/learning/calibration-2-fifth-decides-the-alert.md),
+[learner-2](bugs/learning/learner-2-0.8.0-lag-poisons-averages.md),
+[learning-2](bugs/learning/learning-2-0.8.0-refused-rows-calibrate.md),
 [learning-2](bugs/learning/learning-2-cached-environment-error.md),
+[learning-3](bugs/learning/learning-3-0.8.0-infinite-limit.md),
 [learning-3](bugs/learning/learning-3-native-hang-stops-learners.md),
+[learning-4](bugs/learning/learning-4-0.8.0-coverage-after-promotion.md),
 [learning-5](bugs/learning/learning-5-rare-episode-stops-training.md),
 [learning-11](bugs/learning/learning-11-outdated-settings.md),
 [learning-12](bugs/learning/learning-12-rollback-target.md),
 [majority-2](bugs/learning/majority-2-minority-harm-under-an-overruled-simulator.md),
 [margin-1](bugs/learning/margin-1-stored-job-became-trusted.md),
 [margin-3](bugs/learning/margin-3-other-jobs-without-the-margin.md),
+[margin-5](bugs/learning/margin-5-0.8.0-fifth-keeps-a-wrong-simulator.md),
 [recheck-2](bugs/learning/recheck-2-old-command-trusts-simulator.md),
 [recorded-1](bugs/learning/recorded-1-margin-without-ranges.md),
 [recorded-2](bugs/learning/recorded-2-inventory-margin.md),
@@ -500,12 +538,15 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [backlog-3](bugs/replicas/backlog-3-slow-rejoin-over-a-narrow-link.md),
 [bound-2](bugs/replicas/bound-2-cluster-up-after-an-upgrade.md),
 [cluster-1](bugs/replicas/cluster-1-slow-leader-disk.md),
+[core-1](bugs/replicas/core-1-0.8.0-read-errors-leave-archives-damaged.md),
 [core-1](bugs/replicas/core-1-swapped-volumes.md),
+[core-3](bugs/replicas/core-3-0.8.0-hung-learner-waits-a-round.md),
 [core-4](bugs/replicas/core-4-non-voter-counted-as-voter.md),
 [core-6](bugs/replicas/core-6-exchanged-addresses.md),
 [defect-1](bugs/replicas/defect-1-excluded-member-never-retries.md),
 [defect-2](bugs/replicas/defect-2-moved-wal-keeps-its-vote.md),
 [defect-3](bugs/replicas/defect-3-all-wals-replaced-at-once.md),
+[fleet-1](bugs/replicas/fleet-1-0.8.0-simulated-fleet-ignores-added-replicas.md),
 [followup-3](bugs/replicas/followup-3-replaced-wal-votes.md),
 [followup-4](bugs/replicas/followup-4-busy-peer-delays-copy.md),
 [full-4](bugs/replicas/full-4-0.8.0-verification-stalls-archiver.md),
@@ -515,7 +556,9 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [ledger-1](bugs/replicas/ledger-1-outdated-member-list-blocks-rejoin.md),
 [listing-1](bugs/replicas/listing-1-unreadable-copy-keeps-voting.md),
 [load-3](bugs/replicas/load-3-slow-etcd-leader.md),
+[members-1](bugs/replicas/members-1-0.8.0-removal-waits-for-lock.md),
 [outside-8](bugs/replicas/outside-8-0.8.0-full-temporary-directory.md),
+[outside-10](bugs/replicas/outside-10-0.8.0-silent-name-server.md),
 [placeholder-1](bugs/replicas/placeholder-1-placeholder-url-costs-quorum.md),
 [placeholder-2](bugs/replicas/placeholder-2-leftover-placeholder-blocks-rejoin.md),
 [quorum-1](bugs/replicas/quorum-1-slow-leader-with-long-election-timeout.md),
@@ -526,6 +569,8 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [reading-2](bugs/replicas/reading-2-shared-cause-discards-archives.md),
 [reading-3](bugs/replicas/reading-3-only-leader-trims.md),
 [record-1](bugs/replicas/record-1-hung-etcd-without-quorum.md),
+[record-3](bugs/replicas/record-3-0.8.0-old-key-submissions.md),
+[record-4](bugs/replicas/record-4-0.8.0-mirror-has-one-block.md),
 [recorded-13](bugs/replicas/recorded-13-moving-partition.md),
 [recorded-16](bugs/replicas/recorded-16-unmaintained-default-etcd.md),
 [recorded-17](bugs/replicas/recorded-17-invalid-committed-entry.md),
@@ -534,6 +579,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [reset-3](bugs/replicas/reset-3-periodic-crashes-cause-no-rejoin.md),
 [restart-1](bugs/replicas/restart-1-unflushed-commit-index.md),
 [review-3](bugs/replicas/review-3-damaged-server-key.md),
+[review-13](bugs/replicas/review-13-0.8.0-smaller-faults.md),
 [scale-1](bugs/replicas/scale-1-hung-archiver-stops-trimming.md),
 [scale-3](bugs/replicas/scale-3-copy-of-a-peers-disk.md),
 [segment-1](bugs/replicas/segment-1-failed-listing-stops-a-member.md),
@@ -547,12 +593,17 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [serving-6](bugs/replicas/serving-6-delayed-eviction.md),
 [storage-1](bugs/replicas/storage-1-six-voters.md),
 [storage-2](bugs/replicas/storage-2-hung-etcd.md),
+[storage-3](bugs/replicas/storage-3-0.8.0-archive-copy-fails-on-a-slow-link.md),
 [storage-3](bugs/replicas/storage-3-old-disk-after-restore.md),
 [storage-4](bugs/replicas/storage-4-lost-wal-stops-rounds.md),
+[storage-5](bugs/replicas/storage-5-0.8.0-accepted-removal-never-completes.md),
 [storage-5](bugs/replicas/storage-5-unreadable-archive.md),
 [storage-5](bugs/replicas/storage-5-unreadable-marker-and-log.md),
+[storage-6](bugs/replicas/storage-6-0.8.0-joining-replica-blocks-a-removal.md),
 [storage-6](bugs/replicas/storage-6-archive-header.md),
+[storage-7](bugs/replicas/storage-7-0.8.0-archive-asks-only-removed-peers.md),
 [storage-7](bugs/replicas/storage-7-stalled-rejoin.md),
+[storage-8](bugs/replicas/storage-8-0.8.0-interrupted-addition.md),
 [storage-8](bugs/replicas/storage-8-storage-only-replica.md),
 [sync-1](bugs/replicas/sync-1-crash-just-after-a-disk-hang.md),
 [sync-2](bugs/replicas/sync-2-large-entry-restarts-follower.md),
@@ -571,6 +622,10 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [recorded-12](bugs/reports/recorded-12-false-readings.md),
 [recorded-34](bugs/reports/recorded-34-check-misses-permissions.md),
 [repeat-7](bugs/reports/repeat-7-second-event-drops-first.md),
+[report-1](bugs/reports/report-1-0.8.0-ramped-region-keeps-one-arm.md),
+[report-2](bugs/reports/report-2-0.8.0-opt-out-at-a-period-start.md),
+[report-3](bugs/reports/report-3-0.8.0-ramp-counts-as-baseline.md),
+[report-4](bugs/reports/report-4-0.8.0-ramp-splits-canary-period.md),
 [reports-2](bugs/reports/reports-2-departures-reverse-verdict.md),
 [reports-3](bugs/reports/reports-3-mixed-intervals-accepted.md),
 [reports-5](bugs/reports/reports-5-late-enrolment-shortens-report.md),
@@ -595,6 +650,12 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [admin-1](bugs/restores/admin-1-renamed-receipts-directory.md),
 [admin-8](bugs/restores/admin-8-old-receipt-key-reuse.md),
 [admin-9](bugs/restores/admin-9-old-receipt-redraws-groups.md),
+[backup-1](bugs/restores/backup-1-0.8.0-repository-replaced-at-its-url.md),
+[backup-2](bugs/restores/backup-2-0.8.0-shared-directory-refuses-replicas.md),
+[backup-3](bugs/restores/backup-3-0.8.0-move-during-rolling-upgrade.md),
+[backup-4](bugs/restores/backup-4-0.8.0-replaced-key-returns-after-move.md),
+[backup-5](bugs/restores/backup-5-0.8.0-unwritable-repository-has-no-restore.md),
+[backup-6](bugs/restores/backup-6-0.8.0-fork-of-half-filled-repository.md),
 [bundle-1](bugs/restores/bundle-1-earlier-change-hides-later-one.md),
 [bundle-2](bugs/restores/bundle-2-skipped-test-change-applied.md),
 [bundle-3](bugs/restores/bundle-3-opposite-change-named.md),
@@ -622,11 +683,13 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [leads-1](bugs/restores/leads-1-0.8.0-large-rollback-needs-repository.md),
 [leads-2](bugs/restores/leads-2-0.8.0-new-disk-stops-devices.md),
 [leads-5](bugs/restores/leads-5-0.8.0-added-replica-not-asked.md),
+[leads-6](bugs/restores/leads-6-0.8.0-paused-cluster-never-prunes.md),
 [leads-7](bugs/restores/leads-7-0.8.0-rehearsal-fails-verification.md),
 [listed-1](bugs/restores/listed-1-0.8.0-default-retention.md),
 [listed-4](bugs/restores/listed-4-0.8.0-forks-repeat-version.md),
 [manual-2](bugs/restores/manual-2-restore-resets-baseline.md),
 [manual-4](bugs/restores/manual-4-second-restore-history.md),
+[members-4](bugs/restores/members-4-0.8.0-backup-over-a-slow-link.md),
 [operator-2](bugs/restores/operator-2-repeated-command-without-receipt.md),
 [operator-4](bugs/restores/operator-4-receipt-order.md),
 [operator-5](bugs/restores/operator-5-unreadable-receipts.md),
@@ -704,6 +767,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 
 [actor-2](bugs/return-check/actor-2-endless-trials.md),
 [client-3](bugs/return-check/client-3-actor-keeps-old-cluster.md),
+[clients-1](bugs/return-check/clients-1-0.8.0-episodes-that-start-without-permission.md),
 [controller-13](bugs/return-check/controller-13-actor-reports-wrong-fault.md),
 [devices-4](bugs/return-check/devices-4-actor-reports-latest-version.md),
 [exchange-3](bugs/return-check/exchange-3-lowered-reference-hides-harm.md),
@@ -728,6 +792,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 ### rounds
 
 [bound-1](bugs/rounds/bound-1-short-cut-off.md),
+[bound-3](bugs/rounds/bound-3-0.8.0-early-rotation-change.md),
 [bound-3](bugs/rounds/bound-3-pauses-on-slow-links.md),
 [bound-4](bugs/rounds/bound-4-filtered-rows-delay-versions.md),
 [cluster-3](bugs/rounds/cluster-3-unknown-ids-drop-first-request.md),
@@ -738,6 +803,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [learning-6](bugs/rounds/learning-6-sequence-recovery-stalls-gateway.md),
 [learning-7](bugs/rounds/learning-7-active-count-in-a-pause.md),
 [learning-9](bugs/rounds/learning-9-population-after-reconfiguration.md),
+[listed-11](bugs/rounds/listed-11-0.8.0-shrunken-sampled-fleet-pauses.md),
 [load-2](bugs/rounds/load-2-preemption-with-latency.md),
 [load-5](bugs/rounds/load-5-request-after-enrolment.md),
 [load-6](bugs/rounds/load-6-quarantines-starve-overdue-round.md),
@@ -796,4 +862,10 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [sample-1](bugs/stop-counts/sample-1-backward-step-reorders-a-gap.md),
 [skew-1](bugs/stop-counts/skew-1-corrected-clock-ends-gaps.md),
 [skew-3](bugs/stop-counts/skew-3-corrected-clock-expires-reports.md),
+[stop-2](bugs/stop-counts/stop-2-0.8.0-shortened-ramp.md),
+[stop-3](bugs/stop-counts/stop-3-0.8.0-share-of-each-spelling.md),
+[stop-4](bugs/stop-counts/stop-4-0.8.0-missed-earlier-stop.md),
+[stop-5](bugs/stop-counts/stop-5-0.8.0-last-spelling-only.md),
+[stop-6](bugs/stop-counts/stop-6-0.8.0-ramp-of-offline-devices.md),
+[stop-7](bugs/stop-counts/stop-7-0.8.0-earlier-stop-prolongs-wait.md),
 [tally-4](bugs/stop-counts/tally-4-clock-ahead-hides-devices.md)

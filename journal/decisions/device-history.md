@@ -88,7 +88,7 @@ It would also act in many rounds of right simulators, so it was dropped. Untried
 - A version's state grows by under 6 bytes for each device of a small fleet, and by at most 8 KB. The step has up to seven more products of the rows with a vector for the loadings, and eight for the weights. Its time was not measured.
 - An honest group of up to a third about which the simulator is right can lose weight. Honest `reversed_mixer` had 7.48, 6.75 and 7.28, against 7.59, 7.47 and 7.32.
 - The averages delay the end of a correction. Honest `charger` has 1.02 after 30 minutes, against 1.10.
-- `MAX_UPDATE_BYTES` reserves 16 KiB for the state and the reason. With blocks above about 1,500 coefficients, a full history can exceed that.
+- `MAX_UPDATE_BYTES` reserved 16 KiB for the state and the reason, which a full history could exceed with blocks above about 1,500 coefficients. It now reserves 48 KB.
 - A device that rarely returns has no history. A sampled fleet of millions therefore has the new quantile, but hardly any averages or groups. No such fleet was run.
 - In one replay, a worst-case fifth hid the dissent of `freezer` with 1,000 devices entirely. 0.8.0's vote also stayed below 0.5 there.
 - No attack was written against the loadings. Untried: adversaries who change devices, split into three groups, or hold their support for `g` at the honest level.

@@ -17,5 +17,9 @@ A ramp from 0 or to 1 leaves one group empty, unless the readings begin after it
 
 **Wrong guess.** The last step so far first counted as a running ramp's end, which dropped the report's last day.
 
-**Coverage.** Of 600 random pilots with ramps, labels, opt-outs, revocations, promotions, a stop of the fleet and gaps (`python -m tests.reports.test_ramped_pilots 1000 600`), 501 were reliable, and 492 of those covered the planted effect (98%).
+**Regressions.** A model tester then found report-1 to report-4 (0.8.0), all wrong verdicts of this first version. The pilots below had missed them.
+
+**Coverage of the first version.** Of 600 random pilots with ramps, labels, opt-outs, revocations, promotions, a stop of the fleet and gaps (`python -m tests.reports.test_ramped_pilots 1000 600`), 501 were reliable, and 492 of those covered the planted effect (98%).
 81 were `unreliable`, and 18 were refused. The effect was equal for all devices.
+
+After those fixes, and with a region whose use rises once the pilot has begun, seeds 1000 to 1299 gave 247 covered, 7 missed, 27 `unreliable` and 19 refused.
