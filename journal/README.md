@@ -633,6 +633,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [reports-7](bugs/reports/reports-7-check-accepts-violations.md),
 [savings-1](bugs/reports/savings-1-unrelated-revocations-hide-attrition.md),
 [savings-2](bugs/reports/savings-2-regional-pilot-ignored.md),
+[second-1](bugs/reports/second-1-0.8.0-departure-during-a-ramp.md),
 [tally-5](bugs/reports/tally-5-needless-unreliable-reports.md),
 [user-1](bugs/reports/user-1-0.8.0-ramp-splits-period.md),
 [user-2](bugs/reports/user-2-0.8.0-ramped-opt-out.md),
@@ -860,6 +861,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [review-8](bugs/stop-counts/review-8-0.8.0-rebuilt-table-counts-more.md),
 [review-12](bugs/stop-counts/review-12-0.8.0-cursors-outlive-table.md),
 [sample-1](bugs/stop-counts/sample-1-backward-step-reorders-a-gap.md),
+[second-2](bugs/stop-counts/second-2-0.8.0-wait-counts-last-page.md),
 [skew-1](bugs/stop-counts/skew-1-corrected-clock-ends-gaps.md),
 [skew-3](bugs/stop-counts/skew-3-corrected-clock-expires-reports.md),
 [stop-2](bugs/stop-counts/stop-2-0.8.0-shortened-ramp.md),

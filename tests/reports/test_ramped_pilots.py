@@ -182,6 +182,25 @@ def test_ramp_to_all_devices_is_no_baseline():
     assert is_covered_or_unreliable(pilot.create_report(), 0.0)
 
 
+@pytest.mark.parametrize(("ramp_days", "first_day"), [(2, 0), (20, 8)])
+@pytest.mark.parametrize("is_revoked", [False, True])
+def test_devices_that_leave_during_a_ramp_of_the_fleet_keep_their_group(is_revoked, ramp_days, first_day):
+    """second-1."""
+    pilot = RampedPilot(effect_kwh=0.3)
+    pilot.set_share(3.4, 0, opt_out="yes")
+    pilot.set_share(3.5, 0.4)
+    acting, control = (np.flatnonzero(pilot.is_acting[:, -1] == arm) for arm in (True, False))
+    pilot.control_kw[[*acting[:12], *control[:18]], 24 * 4 :] += 1
+    pilot.set_share(5, 0.5, ramp_days)
+    if is_revoked:
+        pilot.revoke_devices(6, acting[:12].tolist())
+    else:
+        pilot.label_devices(6, acting[:12].tolist(), opt_out="yes")
+    report = pilot.create_report(first_day)
+    assert report.acting_count >= len(acting) and is_covered_or_unreliable(report, 0.3)
+    assert ramp_days > DAY_COUNT or report.unassigned_count == 0
+
+
 def start_canary(seed=0):
     pilot = RampedPilot(seed, effect_kwh=-4)
     pilot.set_share(0, 1)

@@ -145,6 +145,17 @@ def test_batches_of_a_mass_revocation_are_one_stop(fleet, monkeypatch):
     assert fleet.summarize_rollout().stop.stopped_count == 0
 
 
+def test_revocation_awaits_the_devices_of_its_small_earlier_batches(fleet):
+    """second-2 (0.8.0)."""
+    for agent_indexes in (range(1, 21), [21]):
+        fleet.coordinator.commit(Revocation(list(agent_indexes)))
+    fleet.poll_devices(HOSPITALS)
+    with pytest.raises(FleetgradError, match="1 of 21 online devices"):
+        fleet.wait_for_stop()
+    fleet.poll_devices(NORTH)
+    assert fleet.wait_for_stop().online_unstopped_count == 0
+
+
 def test_first_device_after_an_outage_is_no_success(fleet):
     fleet.coordinator.now += 3600
     index = fleet.set_share(0.0)

@@ -66,12 +66,20 @@ def _find_departure(name: str, changes: Sequence[ArmAssignment]) -> _Departure |
 
 
 def _map_fractions(history: ArmHistory, names: Iterable[str]) -> dict[float, float]:
-    """Map each earlier fraction of `names` to the most common last fraction of the devices that had it."""
-    last_fractions = defaultdict[float, list[float]](list)
+    """Map each earlier fraction of `names` to the most common last fraction of the devices that had it.
+
+    A device can leave at any step of a ramp, so the steps' fractions are mapped too.
+    """
+    last_fractions, step_fractions = defaultdict[float, list[float]](list), dict[float, float]()
+    ramps: dict[int, tuple[Sequence[tuple[float, float]], list[float]]] = {}  # devices share their steps
     for name in names:
         for change in history[name]:
             last_fractions[change.fraction].append(history[name][-1].fraction)
-    return {fraction: mode(sorted(values)) for fraction, values in last_fractions.items()}
+            if steps := change.ramp_steps:
+                ramps.setdefault(id(steps), (steps, []))[1].append(history[name][-1].fraction)
+    for steps, values in sorted(ramps.values(), key=lambda ramp: len(ramp[1])):
+        step_fractions |= dict.fromkeys((fraction for _, fraction in steps), mode(sorted(values)))
+    return step_fractions | {fraction: mode(sorted(values)) for fraction, values in last_fractions.items()}
 
 
 def _is_balanced(batch: Sequence[_Departure]) -> bool:

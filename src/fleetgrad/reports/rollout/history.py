@@ -186,5 +186,6 @@ def omit_switching_devices(history: ArmHistory, start: float, end: float) -> Arm
         may_act = arm.may_act == (arm.switch_time <= start)
         fraction = low / (low + (1 - high)) if has_both_arms else 0.0
         changes, index = history[name], indexes[name]
-        result[name] = [*changes[:index], DerivedArm(arm.unix_time, may_act, fraction), *changes[index + 1 :]]
+        constant_arm = DerivedArm(arm.unix_time, may_act, fraction, ramp_steps=arm.ramp_steps)
+        result[name] = [*changes[:index], constant_arm, *changes[index + 1 :]]
     return result

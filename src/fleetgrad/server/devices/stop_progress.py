@@ -1,7 +1,7 @@
 """How far one command's stop has come.
 
 A command's own devices are those whose period it ended or scheduled to end. It also awaits the devices with
-its labels that had yet to acknowledge an earlier stop.
+its labels that had yet to acknowledge an earlier stop. A revocation awaits every revoked device.
 
 Invariant: each of these devices that may hold a lease counts against the command, whatever other commands do
 and however long it is silent. Only an own device counts for it, by an acknowledgement that ended a lease.
@@ -32,6 +32,9 @@ def _select_devices(
     may_be_awaited = columns["previous_command_index"][rows] > first_index  # later commands displaced it
     if labels is not None:
         may_be_awaited |= states.is_unstopped & (columns["stop_index"][rows] <= first_index)
+    elif first_index != view.permissions.log.rollback_index:  # one command may have revoked them earlier
+        revocation_indexes = columns["revocation_index"][rows]
+        may_be_awaited |= states.is_unstopped & (revocation_indexes > 0) & (revocation_indexes <= first_index)
     last_command, end_index = view.permissions.log.share_command, max(first_index, last_index)
     if (
         labels is not None and last_command and last_command.last_index > end_index
