@@ -862,6 +862,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [review-12](bugs/stop-counts/review-12-0.8.0-cursors-outlive-table.md),
 [sample-1](bugs/stop-counts/sample-1-backward-step-reorders-a-gap.md),
 [second-2](bugs/stop-counts/second-2-0.8.0-wait-counts-last-page.md),
+[second-3](bugs/stop-counts/second-3-0.8.0-wait-needs-every-page.md),
 [skew-1](bugs/stop-counts/skew-1-corrected-clock-ends-gaps.md),
 [skew-3](bugs/stop-counts/skew-3-corrected-clock-expires-reports.md),
 [stop-2](bugs/stop-counts/stop-2-0.8.0-shortened-ramp.md),

@@ -88,6 +88,17 @@ def test_every_device_that_keeps_its_label_is_selected(cluster, monkeypatch, com
     assert table.relabelled_names and expected - table.relabelled_names <= names <= expected
 
 
+def test_revocation_takes_the_exact_spelling_from_every_page(cluster, monkeypatch):
+    for name in ("MAX_TABLE_ROW_COUNT", "MAX_SCANNED_ROW_COUNT", "MAX_VERIFIED_ROW_COUNT"):
+        monkeypatch.setattr(selection, name, 17)
+    monkeypatch.setattr(admin_client, "_FIRST_STOP_PAGE_SIZE", 3)
+    sites = dict(enumerate(random.Random(0).choices(["north", "North", "NORTH", "south"], k=150), 1))
+    enrol_devices(cluster, {f"d{index}": site for index, site in sites.items()})
+    with pytest.raises(InputError, match="'site=NORTH', 'site=North'"):
+        cluster.run_command("agents", "revoke", "--label", "site=north")
+    assert cluster.archive.find_revoked(range(1, 151)) == {i for i, site in sites.items() if site == "north"}
+
+
 def test_mass_revocation_begins_before_its_search_ends(cluster, monkeypatch):
     monkeypatch.setattr(admin_client, "_FIRST_STOP_PAGE_SIZE", 2)
     enrol_devices(cluster, dict.fromkeys("abcde", "north"))
