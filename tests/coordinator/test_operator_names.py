@@ -13,4 +13,4 @@ def test_revocation_ends_the_active_spelling_of_a_name(name):
     second = Operator("Ann", Role.ADMINISTRATOR, b"second", b"authority", 1e12)
     change = revoke_operator(add_operator(operators, second, 0).operators, name, b"authority", "")
     assert [(o.name, o.is_revoked) for o in change.operators] == [("ann", True), ("Ann", True)]
-    assert revoke_operator(change.operators, name, b"authority", "") is None
+    assert revoke_operator(change.operators, name, b"authority", "").operators == change.operators

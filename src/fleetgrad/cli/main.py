@@ -70,7 +70,7 @@ def _run_command(command: str) -> None:
         if _BLAS_COMMANDS & {command, " ".join(sys.argv[1:3])}:
             preload_blas()
         application = importlib.import_module(f"fleetgrad.cli.{command}").application
-        if "--json" in sys.argv and "--help" not in sys.argv and sys.stdout and sys.stderr:
+        if "--json" in sys.argv and "--help" not in sys.argv and sys.stdout:
             from fleetgrad.cli.output import reserve_standard_output
 
             reserve_standard_output()
@@ -94,6 +94,7 @@ def main() -> None:
     gc.set_threshold(20_000)  # collections during imports and at exit would slow every command
     atexit.register(gc.freeze)
     resource.setrlimit(resource.RLIMIT_CORE, (0, 0))  # a dump of this process or a child holds private keys
+    sys.stderr = sys.stderr or open(os.devnull, "w")  # noqa: SIM115 (it is None if its descriptor is closed)
     sys.path.append(os.getcwd())  # plug-ins that a scenario names by import path
     command = sys.argv[1] if len(sys.argv) > 1 else ""
     if command not in COMMAND_SUMMARIES:
