@@ -18,12 +18,22 @@ The wait compared two counts of the whole fleet. Either could change for other r
 
 Only the command's own devices count as stopped, but a device with its labels that has yet to acknowledge an earlier stop is pending. A repeated command thus waits for all that remain online.
 I considered letting it inherit the previous stop. That is limits-2 again, if the previous stop was of other devices.
-The log has no ID of a command, so a revocation or enrolment continues the previous one's stop if that had at least 1,000 devices and is under 30 s old.
-A `rollout set` has one entry for each spelling, so a wait names a range of entries. For `rollout show --wait`, the table infers each entry's labels from the change of the rollout,
-and joins consecutive entries that only add a spelling. If the labels are unknown, it awaits every earlier stop's devices.
 
 `tests/server/devices/test_wait_invariant.py` compares the counts of each command with a model that keeps its devices. It found that my first version counted the devices
 which a command's own rising ramp admits as resumed.
+
+## Which entries
+
+A revocation or an enrolment has one entry for each page, and a `rollout set` one for each spelling.
+
+| Option | Result |
+|---|---|
+| Join a page to a previous one of at least 1,000 devices that is under 30 s old, and join consecutive spellings | Small pages were separate commands (second-3), an entry in between split a command (stop-5), and a second revocation inherited the first one's acknowledgements |
+| A field in each body, or in the entry | A replica of 0.8.0 that serves the write would drop it |
+| **The first 8 of the 16 random bytes of `commit_id` are the command's** | No format changes, and every release commits them |
+
+The table keeps the first index of the 256 commands with the most recent entries. The pages of a client of 0.8.0 remain separate commands, so a wait after a revocation still awaits every revoked device.
+For `rollout show --wait`, the table infers the labels from the first entry's change of the rollout. If they are unknown, it awaits every earlier stop's devices.
 
 ## Silence
 

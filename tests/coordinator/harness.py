@@ -6,9 +6,20 @@ import struct
 from collections import deque
 
 import numpy as np
+from msgspec.structs import replace
 
 from fleetgrad.config.coordinator import CoordinatorConfig
-from fleetgrad.coordinator.entries import RESTORE_REASON, Device, Enrolment, Genesis, Rollback, Step
+from fleetgrad.coordinator.entries import (
+    RESTORE_REASON,
+    Device,
+    Enrolment,
+    Genesis,
+    Rollback,
+    Step,
+    create_commit_id,
+    decode_entry,
+    encode_entry,
+)
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.slots import SlotAssigner
@@ -87,8 +98,11 @@ class Coordinator:
     def state(self):
         return self.archive.state
 
-    def commit(self, body):
-        self.archive.append_entries([create_entry(self.state, body, self.now)])
+    def commit(self, body, command_id=b""):
+        data = create_entry(self.state, body, self.now)
+        if command_id:
+            data = encode_entry(replace(decode_entry(data), commit_id=create_commit_id(command_id)))
+        self.archive.append_entries([data])
         for gateway in self.gateways:
             gateway.follow_log(self.now)
         return body

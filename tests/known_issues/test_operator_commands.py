@@ -7,20 +7,9 @@ import pytest
 
 from fleetgrad.coordinator.job import Job
 from fleetgrad.coordinator.job_inputs import EnvironmentMismatchError, capture_job, load_job
-from fleetgrad.coordinator.rollout import find_share
 from fleetgrad.errors import InputError
-from fleetgrad.server.admin_client import AdminClient
 from tests.envs.test_code_digests import CONFIG, install_limits  # noqa: F401, because it is a fixture
 from tests.server.operator_harness import ArchiveCluster
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="user-10 (0.8.0): the client is exact")
-def test_admin_client_stops_every_spelling_of_a_label(tmp_path, monkeypatch):
-    cluster = ArchiveCluster(tmp_path, monkeypatch)
-    cluster.run_command("agents", "enrol", cluster.write_devices({"a": "north", "b": "North"}))
-    cluster.run_command("rollout", "set", 1)
-    AdminClient(cluster.directory).set_rollout(0.0, {"site": "north"})
-    assert find_share(cluster.archive.state.rollout, {"site": "North"}).fraction == 0
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="recorded-23: data files have no digest")

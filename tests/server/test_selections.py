@@ -198,3 +198,37 @@ def test_page_of_entries_is_requested_again_while_its_download_runs(cluster):
 
     with cluster.intercept_once(api.ReadEntries, refuse_request):
         assert AdminClient(cluster.operators[0]).read_entries() == cluster.archive.read_entries(1, 99)
+
+
+def test_admin_client_sets_the_share_of_every_spelling(cluster):
+    """user-10 (0.8.0)."""
+    enrol_devices(cluster, {"a": "north", "b": "North", "c": "south"})
+    client = AdminClient(cluster.directory)
+    client.set_rollout(1.0)
+    for fraction in (0.0, 0.5):
+        assert client.set_rollout(fraction, {"site": "north"}).head_index == cluster.archive.head_index
+        assert list_fractions(cluster, "north", "North", "south") == [fraction, fraction, 1]
+    client.set_rollout(0.25, {"site": "west"})  # before any device has it, as release 0.8.0 allowed
+    assert list_fractions(cluster, "west") == [0.25]
+
+
+def test_entries_share_a_command_id_only_within_one_command(cluster, monkeypatch):
+    """second-3 and stop-5 (0.8.0)."""
+    monkeypatch.setattr(admin_client, "_FIRST_STOP_PAGE_SIZE", 2)
+    monkeypatch.setattr(api, "MAX_WRITE_BYTES", 300)
+    client, names = AdminClient(cluster.directory), [f"{index:050}" for index in range(24)]
+    path = cluster.write_devices(dict(zip(names, ["north", "South", "south"] * 8, strict=True)))
+    command_ids = []
+    for run_command in (
+        lambda: cluster.run_command("agents", "enrol", path),
+        lambda: cluster.run_command("rollout", "set", 0, "--label", "site=south"),
+        lambda: client.set_rollout(0.0, {"site": "south"}),
+        lambda: cluster.run_command("agents", "revoke", "--label", "site=north"),
+        lambda: client.revoke_devices(names),
+    ):
+        first_index = cluster.archive.head_index + 1
+        run_command()
+        entries = list(cluster.archive.iterate_entries(first_index, cluster.archive.head_index))
+        assert len({entry.commit_id for entry in entries}) == len(entries) > 1
+        command_ids += {entry.command_id for entry in entries}
+    assert len(command_ids) == len(set(command_ids)) == 5

@@ -4,6 +4,6 @@ A model tester found it in the fix of second-2: with 208 of 210 stopped, `rollou
 
 **Cause.** The log does not say which revocations are one command, so earlier pages count only against the wait.
 
-**Open.** The fix stays, because the false success was worse. The fix to try is a command's ID in each `Revocation`.
+**Fix.** The entries of one command share the first 8 bytes of their `commit_id`. See [the decision](../../decisions/wait-for-one-command.md#which-entries).
 
-**Test.** An expected failure in tests/known_issues/test_revocation_wait.py.
+**Test.** tests/server/devices/test_stop_wait.py::test_wait_counts_the_acknowledgements_of_every_page, and tests/server/test_selections.py::test_entries_share_a_command_id_only_within_one_command

@@ -46,7 +46,7 @@ def confirm_changes(directory: Path) -> Iterator[AdminClient]:
     That includes the entries that a command which changes nothing has read. The command prints its result
     within the block, so that an unreachable repository delays neither the change nor its report.
     """
-    client = AdminClient(directory, confirms_writes=False)
+    client = AdminClient(directory, confirms_writes=False).start_command()
     yield client
     sys.stdout.flush()
     client.confirm_log()

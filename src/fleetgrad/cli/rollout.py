@@ -92,14 +92,13 @@ def set_rollout(
     """Commit the share of devices that acts on the policy. The others are the control group."""
     with confirm_changes(directory) as client:
         labels = parse_labels(label)
-        spellings = set_label_share(
+        results = set_label_share(
             client, fraction, labels, keeps_label_shares, reason, ramp_seconds, _print_warning
         )
-        document: dict[str, Any] = {"entry_index": max(spellings)}
+        first_index, last_index = results[0].head_index, results[-1].head_index
+        document: dict[str, Any] = {"entry_index": last_index}
         if wait_share is not None:
-            summary = wait_for_stop(
-                client, wait_share, timeout_seconds, min(spellings), labels, max(spellings)
-            )
+            summary = wait_for_stop(client, wait_share, timeout_seconds, first_index, labels, last_index)
             document |= _describe_rollout(summary, as_json)
         else:
             try:

@@ -2,6 +2,7 @@
 
 import enum
 import hashlib
+import os
 from collections.abc import Callable
 from typing import ClassVar
 
@@ -20,7 +21,7 @@ ENTRY_FORMAT_VERSION = 1
 LOG_FORMAT = 3
 """The entry types and rules of release 0.9.0. Formats 1 and 2 are those of releases 0.7.0 and 0.8.0."""
 HASH_SIZE = 32
-COMMIT_ID_SIZE = 16
+COMMIT_ID_SIZE, COMMAND_ID_SIZE = 16, 8
 GENESIS_PARENT_HASH = bytes(HASH_SIZE)
 RESTORE_REASON = "restore from backup"
 MAX_ISOLATION_SECONDS = 24 * 3600.0
@@ -521,6 +522,11 @@ class Entry(_Record, frozen=True, omit_defaults=True):
     """Whose request it commits. Release 0.7.0 neither writes nor reads it."""
 
     @property
+    def command_id(self) -> bytes:
+        """The entries of one operator's command share it, unless a client before 0.9.0 sent them."""
+        return self.commit_id[:COMMAND_ID_SIZE]
+
+    @property
     def step(self) -> Step | None:
         body = self.body
         return body.step if isinstance(body, Round | Rollback | JobUpdate | Promotion | Resumption) else None
@@ -546,6 +552,11 @@ class Entry(_Record, frozen=True, omit_defaults=True):
 
 
 _DECODER = msgspec.msgpack.Decoder(Entry)
+
+
+def create_commit_id(command_id: bytes) -> bytes:
+    """An empty `command_id` makes the entry a command of its own."""
+    return command_id + os.urandom(COMMIT_ID_SIZE - len(command_id))
 
 
 def encode_entry(entry: Entry) -> bytes:

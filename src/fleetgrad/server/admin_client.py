@@ -1,7 +1,9 @@
 """The administrator's synchronous client. It fails over between replicas."""
 
 import contextlib
+import copy
 import datetime
+import logging
 import math
 import os
 import time
@@ -23,14 +25,14 @@ from fleetgrad.config.replica import (
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.coordinator import job as jobs
 from fleetgrad.coordinator.entries import (
-    COMMIT_ID_SIZE,
+    COMMAND_ID_SIZE,
     Device,
     Entry,
     RepositoryLink,
     Rollout,
+    create_commit_id,
     decode_entry,
 )
-from fleetgrad.coordinator.ramps import MAX_RAMP_SECONDS
 from fleetgrad.errors import InputError, UnconfirmedChangeError
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
@@ -47,6 +49,7 @@ from fleetgrad.server.admin.client.enrolment import (
     split_into_requests,
 )
 from fleetgrad.server.admin.client.job_upload import upload_job
+from fleetgrad.server.admin.client.label_shares import set_label_share
 from fleetgrad.server.admin.client.transport import AdminTransport, UnknownRequestError
 from fleetgrad.server.admin.documents import DeviceRecord, WriteResult
 from fleetgrad.storage.entry_store import GENESIS_INDEX
@@ -60,6 +63,8 @@ _OPTIONAL_LINK = cast(type[RepositoryLink | None], RepositoryLink | None)
 
 Parameters = ParamSpec("Parameters")
 Document = TypeVar("Document")
+
+logger = logging.getLogger(__name__)
 
 
 class ClusterJob(NamedTuple):
@@ -79,7 +84,7 @@ def _confirm_write(
     def write_and_confirm(
         client: "AdminClient", /, *arguments: Parameters.args, **options: Parameters.kwargs
     ) -> Document:
-        result = write(client, *arguments, **options)
+        result = write(client.start_command(), *arguments, **options)
         if client.confirms_writes:
             client.confirm_log()
         return result
@@ -121,6 +126,13 @@ class AdminClient:
         self._timeout_seconds = timeout_seconds
         self.send_request = transport.send_request
         self.iterate_archive_file = transport.iterate_archive_file
+        self._command_id = b""
+
+    def start_command(self) -> "AdminClient":
+        """Return a client whose writes all count as one command in `rollout show --wait`."""
+        client = copy.copy(self)
+        client._command_id = self._command_id or os.urandom(COMMAND_ID_SIZE)
+        return client
 
     def send_as_replica(self, request: api.Request, schema: type[Document]) -> Document:
         """Use a replica's certificate if this client belongs to a cluster directory that has one.
@@ -192,7 +204,7 @@ class AdminClient:
         return index
 
     def create_write_id(self, after_index: int | None = None) -> api.WriteId:
-        return api.WriteId(os.urandom(COMMIT_ID_SIZE), after_index or self.get_read_index())
+        return api.WriteId(create_commit_id(self._command_id), after_index or self.get_read_index())
 
     def commit_barrier(self, subject: Subject, read_index: int) -> None:
         """Confirm `subject` as it was at `read_index`, so that an earlier, delayed write to it is refused."""
@@ -326,17 +338,10 @@ class AdminClient:
     ) -> WriteResult:
         """Set the share of the devices with all of `labels` that acts, at once or over `ramp_seconds`.
 
-        `labels` are exact. `client.label_shares.set_label_share` covers all of their spellings.
+        Each spelling of `labels` that a device has gets an entry. The result is that of the last one.
         """
-        if not 0 <= ramp_seconds <= MAX_RAMP_SECONDS:
-            raise InputError(f"ramp_seconds={ramp_seconds} is not from 0 to {MAX_RAMP_SECONDS}")
-        if not 0 <= fraction <= 1:
-            raise InputError(f"fraction={fraction} is not from 0 to 1; 5% is 0.05")
-        write_id = self.create_write_id(read_index) if fraction or read_index else self._create_stop_id()
-        request = api.SetRollout(
-            write_id, fraction, dict(labels), keeps_label_shares, reason, ramp_seconds or None
-        )
-        return self.send_request(request, WriteResult)
+        share = fraction, dict(labels), keeps_label_shares, reason, ramp_seconds
+        return set_label_share(self, *share, logger.warning, read_index, requires_device=False)[-1]
 
     def read_rollout_entries(self) -> list[Entry]:
         """Return the genesis entry and each change of devices, shares or stable weights, oldest first."""

@@ -7,11 +7,12 @@ import pytest
 from fleetgrad.cli import stop_wait
 from fleetgrad.coordinator.entries import FormatUpgrade, Revocation
 from fleetgrad.errors import FleetgradError
-from fleetgrad.server.devices import permissions
+from fleetgrad.server.devices import commands
 from fleetgrad.server.devices.commands import StopSelection
 from tests.server.devices.harness import Cluster
 
 NORTH, HOSPITALS, SOUTH = range(20), [20], [21, 22, 23]
+COMMAND_ID = b"command0"
 
 
 class Fleet(Cluster):
@@ -135,10 +136,9 @@ def test_acknowledgement_of_an_earlier_stop_does_not_count_again(fleet):
         fleet.wait_for_stop(index, {})
 
 
-def test_batches_of_a_mass_revocation_are_one_stop(fleet, monkeypatch):
-    monkeypatch.setattr(permissions, "_MIN_BATCH_DEVICE_COUNT", 10)
+def test_batches_of_a_mass_revocation_are_one_stop(fleet):
     for agent_indexes in (range(1, 11), range(11, 21), [21]):
-        fleet.coordinator.commit(Revocation(list(agent_indexes)))
+        fleet.coordinator.commit(Revocation(list(agent_indexes)), COMMAND_ID)
     fleet.poll_devices(NORTH)
     assert fleet.wait_for_stop().stopped_count == 20
     fleet.coordinator.commit(Revocation([22]))
@@ -185,11 +185,11 @@ def test_spellings_of_a_label_are_one_stop(fleet, ramp_seconds):
     fleet.set_labels([19], group="North")
     fleet.set_share(0.0, labels={"group": "south"})
     for spelling in ("north", "North"):
-        fleet.set_share(0.0, ramp_seconds, {"group": spelling})
+        fleet.set_share(0.0, ramp_seconds, {"group": spelling}, command_id=COMMAND_ID)
     with pytest.raises(FleetgradError, match="0 of 20 online devices"):
         fleet.wait_for_stop()
     for spelling in ("north", "North") if ramp_seconds else ():
-        fleet.set_share(0.0, labels={"group": spelling})
+        fleet.set_share(0.0, labels={"group": spelling}, command_id=b"command1")
     fleet.poll_devices(range(19))
     assert fleet.wait_for_stop().stopped_count == 19
 
@@ -218,3 +218,39 @@ def test_repeated_stop_that_is_cancelled_is_no_success(fleet):
     index = [fleet.set_share(fraction) for fraction in (0.0, 0.0, 1.0)][1]
     with pytest.raises(FleetgradError, match="a later command lets 24 act"):
         fleet.wait_for_stop(index, {}, None)
+
+
+def test_wait_counts_the_acknowledgements_of_every_page(fleet):
+    """second-3 (0.8.0)."""
+    for agent_indexes in (range(1, 24), [24]):
+        fleet.coordinator.commit(Revocation(list(agent_indexes)), COMMAND_ID)
+    fleet.poll_devices(range(1, 24))
+    assert fleet.wait_for_stop().stopped_count == 23
+
+
+@pytest.mark.parametrize("max_command_count", [1, 256])
+def test_other_command_between_two_spellings_does_not_split_their_ramp(fleet, monkeypatch, max_command_count):
+    """stop-5 (0.8.0). A table that has evicted the command still awaits the range that its client names."""
+    fleet.set_labels([19], group="North")
+    if max_command_count == 1:
+        fleet.counting.table.permissions.log.commands.clear()
+        monkeypatch.setattr(commands, "_MAX_COMMAND_COUNT", 1)
+    first_index = fleet.set_share(0.0, 600, {"group": "North"}, command_id=COMMAND_ID)
+    fleet.set_share(0.0, labels={"group": "south"})
+    last_index = fleet.set_share(0.0, 600, {"group": "north"}, command_id=COMMAND_ID)
+    fleet.poll_devices(SOUTH)
+    with pytest.raises(FleetgradError, match="0 of 20 online devices"):
+        stop_wait.wait_for_stop(fleet, 0.95, 0, first_index, {"group": "north"}, last_index)
+    if max_command_count > 1:
+        with pytest.raises(FleetgradError, match="0 of 20 online devices"):
+            fleet.wait_for_stop()
+
+
+def test_acknowledgements_of_a_command_between_two_spellings_do_not_count(fleet):
+    fleet.set_labels([19], group="North")
+    first_index = fleet.set_share(0.0, labels={"group": "North"}, command_id=COMMAND_ID)
+    fleet.coordinator.commit(Revocation(list(range(1, 20))))
+    last_index = fleet.set_share(0.0, labels={"group": "north"}, command_id=COMMAND_ID)
+    fleet.poll_devices(range(19))
+    with pytest.raises(FleetgradError, match="0 of 1 online devices"):
+        stop_wait.wait_for_stop(fleet, 0.95, 0, first_index, {"group": "north"}, last_index)

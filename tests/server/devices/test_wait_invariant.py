@@ -8,7 +8,7 @@ import pytest
 
 from fleetgrad.cli.stop_wait import is_share_stopped
 from fleetgrad.config.labels import find_spelling, fold_labels
-from fleetgrad.coordinator.entries import FormatUpgrade, Revocation
+from fleetgrad.coordinator.entries import COMMAND_ID_SIZE, FormatUpgrade, Revocation
 from fleetgrad.coordinator.rollout import (
     compute_threshold,
     compute_threshold_limit,
@@ -74,7 +74,8 @@ class Model:
         spellings = {i: find_spelling(DEVICE_LABELS[i], fold_labels(labels)) for i in self.indexes}
         spellings = {i: spelling for i, spelling in spellings.items() if spelling is not None}
         distinct = {tuple(s.items()): s for s in (labels, *spellings.values())}.values()
-        indexes = [self.cluster.set_share(fraction, seconds, spelling) for spelling in distinct]
+        command_id = self.coordinator.state.head_index.to_bytes(COMMAND_ID_SIZE)
+        indexes = [self.cluster.set_share(fraction, seconds, s, command_id=command_id) for s in distinct]
         rollout = self.coordinator.state.rollout  # a positive share does not select an excluded device
         selected = [i for i in spellings if find_share(rollout, DEVICE_LABELS[i]).fraction == fraction]
         denied = {i for i in selected if self.is_above_share(i, fraction)}

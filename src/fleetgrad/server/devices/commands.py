@@ -1,10 +1,11 @@
-"""Identifying an operator's command in the log, where a `rollout set` has only its resulting rollouts."""
+"""Identifying an operator's command in the log, by the `Entry.command_id` that its entries share."""
 
 from typing import NamedTuple
 
-from fleetgrad.config.labels import Label, fold_labels
-from fleetgrad.coordinator.entries import Rollout
-from fleetgrad.coordinator.rollout import find_share
+from fleetgrad.config.labels import Label
+from fleetgrad.coordinator.entries import Entry, Rollout
+
+_MAX_COMMAND_COUNT = 256
 
 
 class StopSelection(NamedTuple):
@@ -15,19 +16,18 @@ class StopSelection(NamedTuple):
     """Of a `rollout set` that has one entry for each spelling."""
 
 
-class ShareCommand(NamedTuple):
+class Command(NamedTuple):
     first_index: int
-    last_index: int
-    fraction: float
-    spellings: list[dict[str, str]]
-    """The labels of each of its entries."""
+    unix_time: float
+    labels: dict[str, str] | None = None
+    """Those of the first entry of a `rollout set`."""
 
 
 def _list_share_keys(rollout: Rollout) -> set[tuple[frozenset[Label], float]]:
     return {(frozenset(share.labels.items()), share.fraction) for share in rollout.label_shares}
 
 
-def _infer_labels(old: Rollout | None, new: Rollout) -> dict[str, str]:
+def infer_labels(old: Rollout | None, new: Rollout) -> dict[str, str]:
     """Return the labels of the command that changed `old` to `new`, or none if they are unknown."""
     if old is None or old.fraction != new.fraction:
         return {}
@@ -43,16 +43,10 @@ def _infer_labels(old: Rollout | None, new: Rollout) -> dict[str, str]:
     return dict(sorted(frozenset.intersection(*label_sets))) if label_sets else {}
 
 
-def add_share_entry(
-    command: ShareCommand | None, old: Rollout | None, new: Rollout, index: int
-) -> ShareCommand:
-    """Return the command of the entry at `index`: `command`, if the entry only adds a spelling to it."""
-    labels = _infer_labels(old, new)
-    fraction = find_share(new, labels).fraction
-    if (
-        command
-        and labels not in command.spellings
-        and (fold_labels(labels), fraction) == (fold_labels(command.spellings[0]), command.fraction)
-    ):
-        return ShareCommand(command.first_index, index, fraction, [*command.spellings, labels])
-    return ShareCommand(index, index, fraction, [labels])
+def record_command(commands: dict[bytes, Command], entry: Entry, labels: dict[str, str] | None) -> Command:
+    """Return the command of `entry`. `commands` keeps those with the most recent entries, by ID."""
+    command = commands.pop(entry.command_id, None) or Command(entry.index, entry.unix_time, labels)
+    commands[entry.command_id] = command
+    if len(commands) > _MAX_COMMAND_COUNT:
+        del commands[next(iter(commands))]
+    return command

@@ -35,7 +35,7 @@ from fleetgrad.coordinator.stops import PermissionChange
 from fleetgrad.protocol.messages import LEASE_SECONDS
 from fleetgrad.server.admin.changes.devices import compute_agent_ids
 from fleetgrad.server.devices.columns import Column, Columns, Rows, iterate_chunks, map_chunks
-from fleetgrad.server.devices.commands import ShareCommand, StopSelection, add_share_entry
+from fleetgrad.server.devices.commands import Command, StopSelection, infer_labels, record_command
 from fleetgrad.server.devices.labels import hash_label
 from fleetgrad.server.devices.shares import STEP_BITS, ShareMatcher
 from fleetgrad.storage.archive import Archive
@@ -48,8 +48,6 @@ _MAX_REPLAYED_ENTRY_COUNT = 20_000
 """More than the rounds of 30 s in the longest expiry. Of earlier entries, a new table skips the rounds."""
 _MIN_OUTAGE_SECONDS = 300
 """By which a round must be late. It is half of the time for which a device is online."""
-_MIN_BATCH_DEVICE_COUNT, _MAX_BATCH_INTERVAL_SECONDS = 1000, 30.0
-"""A revocation or an enrolment continues the stop of a previous one that is this large and this recent."""
 _DTYPES = {
     "agent_id": "<u8",
     "threshold": "<u8",
@@ -134,17 +132,16 @@ class LogSummary(msgspec.Struct):
     max_lease_seconds: int = LEASE_SECONDS
     stop: StopSelection = StopSelection(0)
     """The last command that stopped a device, or scheduled that. A ramp's step is no command."""
-    share_command: ShareCommand | None = None
-    """The last `rollout set`."""
     stop_unix_time: float = 0.0
-    batch_unix_time: float = -math.inf
-    """Of the last entry of that command, if it may have a further one."""
+    commands: dict[bytes, Command] = {}
+    share_entry_index: int = 0
+    """Of the last entry of any `rollout set`."""
     head_unix_time: float = 0.0
     max_interval_seconds: float = math.inf
     outage_times: tuple[float, float] = (0.0, 0.0)
     """Of the last two consecutive entries that were over `max_interval_seconds` apart."""
     ramp_indexes: dict[bytes, int] = {}
-    """By ID, in the order of the slots: the entry that began each ramp that ran at the last command."""
+    """By ID, in the order of the slots: the command of each ramp that ran at the last command."""
     changes: list[tuple[int, int]] = []
     """(version, index): a device that has seen the version has been answered from at least the index."""
 
@@ -222,12 +219,9 @@ class Permissions:
 
     def apply_entry(self, archive: Archive, entry: Entry) -> None:
         log, body = self.log, entry.body
-        is_stop, command_index, batch_size = isinstance(body, Revocation | Rollback), entry.index, 0
-        selection = StopSelection(entry.index)
+        is_stop, command = isinstance(body, Revocation | Rollback), Command(entry.index, entry.unix_time)
         if isinstance(body, Enrolment | Revocation):
-            batch_size = len(body.devices if isinstance(body, Enrolment) else body.agent_indexes)
-            if 0 <= entry.unix_time - log.batch_unix_time < _MAX_BATCH_INTERVAL_SECONDS:
-                command_index = log.stop.entry_index
+            command = record_command(log.commands, entry, None)
         if entry.unix_time - log.head_unix_time > log.max_interval_seconds:
             log.outage_times = log.head_unix_time, entry.unix_time
         log.head_unix_time = entry.unix_time
@@ -240,24 +234,22 @@ class Permissions:
             case Round():
                 log.record_round(entry.index, body.elapsed_seconds)
             case Genesis():
-                is_stop = self._set_rollout(body.rollout, entry.index)
+                is_stop = self._set_rollout(body.rollout, entry.index, entry.index)
             case _ if isinstance(body, RolloutEntry) and body.is_ramp_step:
                 self._apply_step(apply_rollout_entry(log.rollout, body), entry.index)
             case _ if isinstance(body, RolloutEntry):
                 rollout = apply_rollout_entry(log.rollout, body)
-                log.share_command = add_share_entry(log.share_command, log.rollout, rollout, entry.index)
-                selection = StopSelection(
-                    log.share_command.first_index, log.share_command.spellings[0], entry.index
-                )
-                is_stop = self._set_rollout(rollout, entry.index)
+                command = record_command(log.commands, entry, infer_labels(log.rollout, rollout))
+                log.share_entry_index = entry.index
+                is_stop = self._set_rollout(rollout, entry.index, command.first_index)
             case Enrolment():
-                is_stop = self._enrol_devices(archive, body, entry.index, command_index)
+                is_stop = self._enrol_devices(archive, body, entry.index, command.first_index)
             case Revocation():
                 rows = np.array([i for i in body.agent_indexes if 0 < i <= log.device_count], np.intp)
                 rows = rows[self.columns["revocation_index"][rows] == 0]
                 self.columns["revocation_index"][rows] = entry.index
-                self._update_periods(rows, entry.index, command_index)
-                self._record_commands(rows, np.full(len(rows), command_index))
+                self._update_periods(rows, entry.index, command.first_index)
+                self._record_commands(rows, np.full(len(rows), command.first_index))
             case FirmwareRecord():
                 releases = np.array(body.releases, np.uint32)
                 np.maximum.at(self.columns["logged_release"], body.agent_indexes, releases)
@@ -270,9 +262,9 @@ class Permissions:
             case Promotion():
                 log.promotion_index = entry.index
         if is_stop:
-            log.batch_unix_time = entry.unix_time if batch_size >= _MIN_BATCH_DEVICE_COUNT else -math.inf
-            if command_index == entry.index:
-                log.stop, log.stop_unix_time = selection, entry.unix_time
+            last_index = 0 if command.labels is None else entry.index
+            log.stop = StopSelection(command.first_index, command.labels, last_index)
+            log.stop_unix_time = command.unix_time
         if entry.is_restore:
             log.restore_index, log.restored_count = entry.index, log.device_count
             log.may_lack_enrolments = self._may_lack_enrolments() or not (
@@ -286,13 +278,13 @@ class Permissions:
     def _may_lack_enrolments(self) -> bool:
         return self.log.may_lack_enrolments and self.log.elapsed_seconds < self.log.restore_expiry_seconds
 
-    def _set_rollout(self, rollout: Rollout | None, index: int) -> bool:
+    def _set_rollout(self, rollout: Rollout | None, index: int, command_index: int) -> bool:
         """Return True if a device leaves the rollout, now or during a ramp."""
         has_new_key = (rollout and rollout.key) != (self.log.rollout and self.log.rollout.key)
         log, earlier_steps = self.log, _get_running_steps(self.log.rollout)
         log.rollout = rollout
         log.ramp_indexes = {
-            ramp_id: log.ramp_indexes[ramp_id] if ramp_id in earlier_steps else index
+            ramp_id: log.ramp_indexes[ramp_id] if ramp_id in earlier_steps else command_index
             for ramp_id in _get_running_steps(rollout)
         }
         self._matcher = ShareMatcher(rollout, list(log.ramp_indexes))
@@ -300,7 +292,7 @@ class Permissions:
         def update_chunk(rows: slice) -> bool:
             if has_new_key:
                 self._compute_thresholds(rows)
-            return self._update_periods(rows, index, index)
+            return self._update_periods(rows, index, command_index)
 
         return True in set(map_chunks(update_chunk, 1, log.device_count + 1))
 

@@ -25,20 +25,17 @@ def _select_devices(
     """Return the devices that are known to be the command's own, and all that it may await."""
     columns, (first_index, labels, last_index) = view.permissions.columns, selection
     has_labels = match_labels(view.permissions.list_label_hashes(rows), rows.stop - rows.start, labels or {})
-    is_own = np.zeros_like(has_labels)
-    for name in ("previous_command_index", "last_command_index"):
-        indexes = columns[name][rows]
-        is_own |= (indexes == first_index) | (has_labels & (indexes > first_index) & (indexes <= last_index))
-    may_be_awaited = columns["previous_command_index"][rows] > first_index  # later commands displaced it
+    previous_indexes, last_indexes = (columns[f"{name}_command_index"][rows] for name in ("previous", "last"))
+    is_own = (previous_indexes == first_index) | (last_indexes == first_index)
+    may_be_awaited = previous_indexes > first_index  # later commands displaced it
+    may_be_awaited |= (last_indexes > first_index) & (last_indexes <= last_index)  # one between its entries
     if labels is not None:
         may_be_awaited |= states.is_unstopped & (columns["stop_index"][rows] <= first_index)
     elif first_index != view.permissions.log.rollback_index:  # one command may have revoked them earlier
         revocation_indexes = columns["revocation_index"][rows]
         may_be_awaited |= states.is_unstopped & (revocation_indexes > 0) & (revocation_indexes <= first_index)
-    last_command, end_index = view.permissions.log.share_command, max(first_index, last_index)
-    if (
-        labels is not None and last_command and last_command.last_index > end_index
-    ):  # it may have undone a stop
+    end_index = max(first_index, last_index)
+    if labels is not None and view.permissions.log.share_entry_index > end_index:  # it may have undone a stop
         may_be_awaited |= (columns["start_index"][rows] > end_index) & (
             view.records["acknowledged_index"][rows] < columns["previous_stop_index"][rows]
         )

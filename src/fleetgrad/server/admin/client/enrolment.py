@@ -1,6 +1,5 @@
 """Committing a spool of devices in several entries, after a replica has accepted all of them."""
 
-import os
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -10,7 +9,14 @@ from typing import TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, Device, Enrolment, RolloutEntry, decode_entry
+from fleetgrad.coordinator.entries import (
+    COMMAND_ID_SIZE,
+    Device,
+    Enrolment,
+    RolloutEntry,
+    create_commit_id,
+    decode_entry,
+)
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.client.device_spool import DeviceSpool
 from fleetgrad.server.admin.documents import WriteResult
@@ -89,7 +95,7 @@ def commit_enrolment(
             read_index = own_indexes.pop()
         request = replace(
             template,
-            write_id=api.WriteId(os.urandom(COMMIT_ID_SIZE), read_index),
+            write_id=api.WriteId(create_commit_id(template.write_id.commit_id[:COMMAND_ID_SIZE]), read_index),
             devices=devices,
             own_entry_indexes=own_indexes[:] if len(own_indexes) >= _MIN_OWN_ENTRY_COUNT else [],
         )
