@@ -2,15 +2,17 @@
 
 import zlib
 from dataclasses import replace
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, IntArray, compute_row_norms
+from fleetgrad.arrays import MAX_SERIAL_ROW_COUNT, BoolArray, FloatArray, IntArray, compute_row_norms
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.envs.task import Task
 from fleetgrad.errors import InputError
 from fleetgrad.learning.block_advice import advise_smaller_blocks
+from fleetgrad.learning.concurrency import start_stage
 from fleetgrad.learning.defence.aggregate import (
     MAX_SAMPLE_COUNT,
     Aggregate,
@@ -105,7 +107,7 @@ class NaturalGradientLearner:
         if isinstance(reference, str) or not self._is_defended:
             return None
         if self._config.corrective_steps:
-            reference.get_rows_at_version(_find_median_version(base_versions))
+            reference.prepare_base_version(_find_median_version(base_versions))
         return RowSpace(reference.metric.whiten_rows, reference.simulator_rows)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
@@ -130,9 +132,9 @@ class NaturalGradientLearner:
         self, reference: Reference, batch: GradientBatch, norms: FloatArray, result: StepResult
     ) -> StepResult:
         """Complete `result`. `batch` has only the accepted rows, so a refused one influences nothing."""
-        context, rows, member_rows = reference.context, batch.whitened_rows, reference.simulator_rows
+        context, rows = reference.context, batch.whitened_rows
         assert rows is not None
-        scores, majority, group = norms / np.float32(reference.norm_bound), reference.majority, GroupDissent()
+        scores, majority = norms / np.float32(reference.norm_bound), reference.majority
         vote = devices = None
         if self._is_defended:
             scales = compute_unit_scales(rows) * (scores > _MAX_ZERO_SCORE)
@@ -149,11 +151,14 @@ class NaturalGradientLearner:
 
         # The draws depend on every row, so adversaries cannot fit their rows to a large round's sample.
         rng = np.random.default_rng([self._seed, zlib.crc32(scores.tobytes())])
-        aggregate = aggregate_rows(rows, scales, weighting_basis, rng)
+        get_group = start_stage(
+            lambda: _update_group_dissent(reference, batch, rows, scales) if vote else GroupDissent(),
+            len(rows),
+        )
+        aggregate, group = aggregate_rows(rows, scales, weighting_basis, rng), get_group()
         if self._is_defended:
             correction = 0.0
             if vote and devices:
-                group = _update_group_dissent(reference, batch, rows, scales)
                 correction = update_correction(
                     majority.correction,
                     vote.dissents,
@@ -172,32 +177,36 @@ class NaturalGradientLearner:
             )
             if _is_rollback_confirmed(reference, majority):
                 return _create_rollback(reference, result)
+        # Concurrent stages cannot share a generator. A smaller round runs them in the order of the calls.
+        vote_rng, sample_rng = rng.spawn(2) if len(rows) > MAX_SERIAL_ROW_COUNT else (rng, rng)
+        get_members = start_stage(
+            partial(self._elect_members, reference, rows, scales, aggregate.weights, vote_rng), len(rows)
+        )
+        get_calibration = None
+        if context.is_state_extensible and self._simulator.mode.moves_policy and self._config.fleet_weight:
+            lag_effect = reference.estimate_lag_effect(_find_median_version(batch.base_versions))
+            arguments = reference, rows, scores > _MAX_ZERO_SCORE, aggregate, lag_effect, sample_rng
+            get_calibration = start_stage(partial(_update_calibration, *arguments), len(rows))
         delta, distance, divergence = self._compute_delta(reference, batch, aggregate, majority, rng)
-        sample = rng.permutation(np.flatnonzero(aggregate.weights))[:_MAX_VOTER_COUNT]
-        voter_rows = rows[sample] * scales[sample, None]
+        members, separability = get_members()
         diagnostics = {
             "mean_weight": float(aggregate.weights.mean()),
             "coalition_fraction": aggregate.coalition_fraction,
             "simulator_fall": reference.check.loss_ratio,
             "loss_bound": reference.check.loss_bound,
-            "separability": compute_separability(voter_rows, member_rows),
+            "separability": separability,
             "simulator_correction": majority.reported_correction,
             "step_size": distance,
             "divergence": divergence,
         }
-        members = self._choose_members(reference, voter_rows, aggregate.weights[sample])
         state = self._advance_state(reference, aggregate, majority, members)
         state = state._replace(group_dissent=encode_group_dissent(group))
         if devices:
             devices = devices if aggregate.loadings is None else devices._replace(loadings=aggregate.loadings)
             history = reference.device_history.add_round(batch.agent_indexes, devices, self._seed)
             state = state._replace(device_history=encode_device_history(history))
-        if members and context.is_state_extensible:
-            is_kept = (scores > _MAX_ZERO_SCORE) & (rng.random(len(rows)) < aggregate.tail_weights.supported)
-            sample = rng.permutation(np.flatnonzero(is_kept))[:MAX_SAMPLE_COUNT]
-            unit_rows = rows[sample] * compute_unit_scales(rows[sample])[:, None]
-            unit_rows -= reference.estimate_lag_effect(_find_median_version(batch.base_versions))
-            calibration, calibration_diagnostics = reference.calibrator.update(unit_rows)
+        if members and get_calibration:
+            calibration, calibration_diagnostics = get_calibration()
             state = state._replace(calibration=calibration)
             diagnostics |= calibration_diagnostics
         optimizer_state = encode_optimizer_state(
@@ -277,6 +286,20 @@ class NaturalGradientLearner:
             majority=encode_majority_state(majority),
         )
 
+    def _elect_members(
+        self,
+        reference: Reference,
+        rows: FloatArray,
+        scales: FloatArray,
+        weights: FloatArray,
+        rng: np.random.Generator,
+    ) -> tuple[tuple[int, ...], float]:
+        """Return the members to retain, and the separability of the voters from all members."""
+        sample = rng.permutation(np.flatnonzero(weights))[:_MAX_VOTER_COUNT]
+        voter_rows = rows[sample] * scales[sample, None]
+        members = self._choose_members(reference, voter_rows, weights[sample])
+        return members, compute_separability(voter_rows, reference.simulator_rows)
+
     def _choose_members(
         self, reference: Reference, voter_rows: FloatArray, weights: FloatArray
     ) -> tuple[int, ...]:
@@ -325,6 +348,21 @@ class NaturalGradientLearner:
 def _find_median_version(base_versions: IntArray) -> int:
     """A minority cannot move the median of the declared versions out of the honest range."""
     return int(np.quantile(base_versions, 0.5, method="lower"))
+
+
+def _update_calibration(
+    reference: Reference,
+    rows: FloatArray,
+    is_nonzero: BoolArray,
+    aggregate: Aggregate,
+    lag_effect: FloatArray,
+    rng: np.random.Generator,
+) -> tuple[bytes, dict[str, float]]:
+    is_kept = is_nonzero & (rng.random(len(rows)) < aggregate.tail_weights.supported)
+    unit_rows = rows[rng.permutation(np.flatnonzero(is_kept))[:MAX_SAMPLE_COUNT]]
+    unit_rows = unit_rows * compute_unit_scales(unit_rows)[:, None]
+    unit_rows -= lag_effect
+    return reference.calibrator.update(unit_rows)
 
 
 def _update_group_dissent(

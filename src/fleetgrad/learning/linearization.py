@@ -105,6 +105,10 @@ class EpisodeReplay:
         self._unused_batches = [self._start_episodes()]
         """Starting the episodes costs as much as replaying them."""
 
+    def start_spare_episodes(self) -> None:
+        """Do that part of the next `estimate_gradients` now."""
+        self._unused_batches = self._unused_batches or [self._start_episodes()]
+
     def estimate_gradients(self, values: FloatArray) -> FloatArray:
         """Return `gradients` after the block's real coefficients change by `values`."""
         episodes = self._episodes

@@ -16,6 +16,7 @@ from fleetgrad.learning.defence.group_dissent import decode_group_dissent
 from fleetgrad.learning.defence.guard import compute_harm_weights, compute_repair_gradient
 from fleetgrad.learning.defence.majority import MAX_QUIET_CORRECTION, decode_majority_state
 from fleetgrad.learning.defence.monitor import RECOVERY_VERSIONS, check_version
+from fleetgrad.learning.defence.tails import factor_members
 from fleetgrad.learning.interface import StepContext
 from fleetgrad.learning.modes import CheckPlan
 from fleetgrad.learning.optimizer.metric import create_metric
@@ -88,6 +89,7 @@ class Reference:
         self.displacements = self.metric.whiten_gradients(displacements)
         self.simulator_rows = self._convert_to_rows(gradients)
         self.step_rule = mode.create_step_rule(self.simulator_rows, self.metric)
+        self._member_covariance = factor_members(self.simulator_rows) if mode.moves_policy else None
         self.device_history = decode_device_history(state.device_history)
         self.majority = decode_majority_state(state.majority)
         self.probe = self._whiten_stored_step(self.majority.block_index, self.majority.probe)
@@ -122,6 +124,7 @@ class Reference:
         self.calibrator = Calibrator(
             simulator.task, calibration, self.member_indexes, self.encoded_rows, len(state.retained_members)
         )
+        self._base_outputs: tuple[FloatArray, FloatArray] | None = None
         self._rows_by_version: dict[int, FloatArray] = {}
         self.check = check_version(state, version, self._measure_returns(check_plan))
         self.unsafe_displacement: FloatArray | None = None
@@ -152,7 +155,23 @@ class Reference:
     def create_weighting_basis(self, adversary_bound: int) -> WeightingBasis:
         mode, rows = self._simulator.mode, self.simulator_rows
         trusted_rows = rows if mode.moves_policy else None
-        return WeightingBasis(self.displacements, mode.get_new_rows(rows), adversary_bound, trusted_rows)
+        basis = WeightingBasis(self.displacements, mode.get_new_rows(rows), adversary_bound, trusted_rows)
+        return basis._replace(trusted_covariance=self._member_covariance)
+
+    def prepare_base_version(self, version: int) -> None:
+        """Compute what a step needs if `version` is the median of its rows' versions."""
+        self.get_base_outputs(self.get_parameters(version))
+        self.get_rows_at_version(version)
+        if self._replay:
+            self._replay.start_spare_episodes()
+
+    def get_base_outputs(self, parameters: FloatArray) -> FloatArray:
+        """Return the outputs on `states` of a result of `get_parameters`. The last ones are cached."""
+        if parameters is self.parameters:
+            return self.states.outputs
+        if self._base_outputs is None or self._base_outputs[0] is not parameters:
+            self._base_outputs = parameters, self.states.compute_outputs(parameters)
+        return self._base_outputs[1]
 
     def get_parameters(self, version: int) -> FloatArray:
         return self._simulator.get_parameters(self.context.history.get_coefficients(version))

@@ -1,16 +1,17 @@
 """The robust aggregate of one round: a weighted mean, shrunk along the directions in which rows disagree."""
 
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray, compute_row_norms, process_row_chunks
+from fleetgrad.learning.concurrency import start_stage
 from fleetgrad.learning.defence.coalition import find_coalitions, is_group_explained
 from fleetgrad.learning.defence.covariance import Covariance
 from fleetgrad.learning.defence.device_history import DeviceAverages
 from fleetgrad.learning.defence.drift import compute_drift_weights
 from fleetgrad.learning.defence.persistent_groups import compute_group_weights, update_loadings
-from fleetgrad.learning.defence.tails import TailWeights, compute_tail_weights
+from fleetgrad.learning.defence.tails import TailWeights, compute_tail_weights, factor_members
 
 MAX_SAMPLE_COUNT = 384
 """A larger round estimates its covariance from a random sample of its rows."""
@@ -30,6 +31,8 @@ class WeightingBasis(NamedTuple):
     """The rows of all members of a simulator with ranges. They enable the tail weights."""
     devices: DeviceAverages | None = None
     """Those of the rows' devices, with the round's dissents. They enable the weights of persistent groups."""
+    trusted_covariance: Covariance | None = None
+    """`factor_members` of `trusted_rows`, if the caller already has it."""
 
 
 class Aggregate(NamedTuple):
@@ -67,63 +70,73 @@ def aggregate_rows(
         return Aggregate(scales @ rows, scales @ rows, coalition_weights, drift_weights)
     sample = rng.permutation(indexes)[:MAX_SAMPLE_COUNT]
     center, deviations = _compute_deviations(rows, scales, sample)
-    covariance = unweighted_covariance = Covariance(deviations)
-    unexplained_weights, tail_weights = np.ones_like(scales), None
-    if weighting_basis is not None:
-        projections = rows @ weighting_basis.displacements.T * scales[:, None]
-        drift_weights[indexes] = compute_drift_weights(
-            projections[indexes], weighting_basis.simulator_rows @ weighting_basis.displacements.T
-        )
-        max_fraction = (weighting_basis.adversary_bound + 0.5) / len(rows)
-        for coalition in find_coalitions(covariance, projections[sample], max_fraction):
-            scores = rows @ coalition.test * scales - center @ coalition.test
-            scores[sample] = coalition.scores
-            is_member = (scores > coalition.threshold) & (scales > 0)
-            simulator_scores = (weighting_basis.simulator_rows - center) @ coalition.test
-            weight = coalition.compute_weight(
-                float(is_member[indexes].mean()),
-                float(np.mean(simulator_scores > coalition.threshold)),
-                _compute_support(rows, scales, is_member),
-            )
-            coalition_weights[is_member] = np.minimum(coalition_weights[is_member], weight)
-            if not is_group_explained(scores[is_member], simulator_scores):
-                unexplained_weights[is_member] = np.minimum(unexplained_weights[is_member], weight)
-        if weighting_basis.trusted_rows is not None:
-            tail_weights = compute_tail_weights(
-                rows,
-                scales,
-                sample,
-                deviations,
-                weighting_basis.trusted_rows,
-                weighting_basis.displacements[0],
-            )
-            coalition_weights = np.minimum(coalition_weights, tail_weights.supported)
-        if coalition_weights.min() < 1:  # the coalition's own variance would otherwise stop the step
-            covariance = covariance.apply_weights(coalition_weights[sample])
+    covariance = Covariance(deviations)
 
     def compute_mean(weights: FloatArray) -> FloatArray:
         total_weight = max(weights.sum() + len(rows) - len(indexes), _MIN_TOTAL_WEIGHT)
         return np.asarray((weights * scales / total_weight) @ rows)
 
-    mean = compute_mean(coalition_weights * drift_weights)
-    coalition_fraction = 1 - float(unexplained_weights.mean())
-    aggregate = Aggregate(
-        mean, covariance.shrink_vector(mean), coalition_weights, drift_weights, coalition_fraction
+    if (basis := weighting_basis) is None:
+        mean = compute_mean(drift_weights)
+        return Aggregate(mean, covariance.shrink_vector(mean), coalition_weights, drift_weights)
+
+    def weigh_tails() -> TailWeights | None:
+        if basis.trusted_rows is None:
+            return None
+        members = basis.trusted_covariance or factor_members(basis.trusted_rows)
+        return compute_tail_weights(rows, scales, sample, covariance, members, basis.displacements[0])
+
+    def compute_majority_fields() -> dict[str, Any]:
+        fields: dict[str, Any] = {}
+        weights = np.ones_like(scales)
+        if basis.trusted_rows is not None and basis.devices is not None:
+            loadings = update_loadings(
+                rows, scales, sample, covariance, basis.displacements[0], basis.devices
+            )
+            devices = basis.devices._replace(loadings=loadings)
+            unopposed, weights = compute_group_weights(rows, scales, devices, basis.adversary_bound)
+            fields = {"loadings": loadings, "group_weights": unopposed}
+        if (tail_weights := get_tail_weights()) is None:
+            return fields
+        weights = np.minimum(tail_weights.unopposed, weights, dtype=np.float32)
+        mean = compute_mean(weights * np.sign(scales))
+        direction = covariance.apply_weights(weights[sample]).shrink_vector(mean)
+        return fields | {"majority_direction": direction, "tail_weights": tail_weights}
+
+    get_tail_weights = start_stage(weigh_tails, len(rows))
+    get_predictor = start_stage(covariance.get_predictor, len(rows))
+    get_projections = start_stage(lambda: rows @ basis.displacements.T * scales[:, None], len(rows))
+    covariance.get_row_axes()
+    get_predictor()  # from here on, the stages only read `covariance`
+    get_majority_fields, projections = start_stage(compute_majority_fields, len(rows)), get_projections()
+    drift_weights[indexes] = compute_drift_weights(
+        projections[indexes], basis.simulator_rows @ basis.displacements.T
     )
-    if weighting_basis is None or tail_weights is None:
-        return aggregate
-    weights = tail_weights.unopposed
-    if (devices := weighting_basis.devices) is not None:
-        displacement = weighting_basis.displacements[0]
-        loadings = update_loadings(rows, scales, sample, unweighted_covariance, displacement, devices)
-        group_weights = compute_group_weights(
-            rows, scales, devices._replace(loadings=loadings), weighting_basis.adversary_bound
+    unexplained_weights, max_fraction = np.ones_like(scales), (basis.adversary_bound + 0.5) / len(rows)
+    for coalition in find_coalitions(covariance, projections[sample], max_fraction):
+        scores = rows @ coalition.test * scales - center @ coalition.test
+        scores[sample] = coalition.scores
+        is_member = (scores > coalition.threshold) & (scales > 0)
+        simulator_scores = (basis.simulator_rows - center) @ coalition.test
+        weight = coalition.compute_weight(
+            float(is_member[indexes].mean()),
+            float(np.mean(simulator_scores > coalition.threshold)),
+            _compute_support(rows, scales, is_member),
         )
-        weights = np.minimum(weights, group_weights.independent)
-        aggregate = aggregate._replace(loadings=loadings, group_weights=group_weights.unopposed)
-    covariance = unweighted_covariance.apply_weights(weights[sample])
-    majority_direction = covariance.shrink_vector(compute_mean(weights * np.sign(scales)))
-    return aggregate._replace(majority_direction=majority_direction, tail_weights=tail_weights)
+        coalition_weights[is_member] = np.minimum(coalition_weights[is_member], weight)
+        if not is_group_explained(scores[is_member], simulator_scores):
+            unexplained_weights[is_member] = np.minimum(unexplained_weights[is_member], weight)
+    if tail_weights := get_tail_weights():
+        coalition_weights = np.minimum(coalition_weights, tail_weights.supported)
+    mean = compute_mean(coalition_weights * drift_weights)
+    # The coalition's own variance would otherwise stop the step.
+    weighted = (
+        covariance.apply_weights(coalition_weights[sample]) if coalition_weights.min() < 1 else covariance
+    )
+    direction, coalition_fraction = weighted.shrink_vector(mean), 1 - float(unexplained_weights.mean())
+    return Aggregate(
+        mean, direction, coalition_weights, drift_weights, coalition_fraction, **get_majority_fields()
+    )
 
 
 def _compute_deviations(

@@ -21,7 +21,6 @@ _UNOPPOSED_SHARE = 0.015
 _MAX_OPPOSITION = 0.06
 _NEAREST_MEMBER_COUNT = 3
 _MIN_EXPLAINED_SCORE_RATIO = 0.27
-_START_AXIS_COUNT = 16
 _ITERATIONS = 8
 
 
@@ -63,10 +62,7 @@ def find_coalitions(covariance: Covariance, start_scores: FloatArray, max_fracti
     next scores. A row's score is its leave-one-out prediction: with fewer rows than columns, the fitted
     values would separate any set of rows.
     """
-    hat_matrix = covariance.compute_hat_matrix()
-    leverages = hat_matrix.diagonal()
-    predictor = (hat_matrix - np.diag(leverages)) / (1 - leverages)[:, None]
-    starts = np.hstack([covariance.row_axes[:, -_START_AXIS_COUNT:], start_scores])
+    predictor, starts = covariance.get_predictor(), np.hstack([covariance.get_row_axes(), start_scores])
     largest_fraction = min(max_fraction, 0.5) / 1.4 if len(starts) <= _MAX_SMALL_ROUND_ROW_COUNT else 0
     coalitions = []
     for fraction in max(largest_fraction, _USUAL_FRACTION) / 2 ** np.arange(_SEARCH_COUNT):

@@ -50,13 +50,11 @@ def update_loadings(
     """
     if len(sample) < _MIN_ROW_COUNT:
         return devices.loadings
-    hat_matrix, counts = covariance.compute_hat_matrix(), devices.row_counts[sample]
-    leverages = hat_matrix.diagonal()
-    predictor = (hat_matrix - np.diag(leverages)) / (1 - leverages)[:, None]
+    predictor, counts = covariance.get_predictor(), devices.row_counts[sample]
     drifts = (rows @ displacement * scales)[sample]
     starts = (
         _DISPLACEMENT_START_WEIGHT * _standardize_scores(drifts, drifts) / (counts + 1),
-        _AXIS_START_WEIGHT * len(sample) ** 0.5 * covariance.row_axes[:, -2],
+        _AXIS_START_WEIGHT * len(sample) ** 0.5 * covariance.get_row_axes()[:, -2],
     )
     values = np.zeros_like(devices.loadings)
 

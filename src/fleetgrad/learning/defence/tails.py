@@ -48,22 +48,30 @@ class TailWeights(NamedTuple):
         return float(np.interp(1 - self.unopposed.mean(), _CONFLICT_SHARES, (1, 1 - _MAX_STEP_REDUCTION)))
 
 
+def factor_members(member_rows: FloatArray) -> Covariance:
+    """Do the part of `compute_tail_weights` that needs no row of the round."""
+    covariance = Covariance(member_rows)
+    covariance.get_factors(_MEMBER_RIDGE / len(member_rows))
+    return covariance
+
+
 def compute_tail_weights(
     rows: FloatArray,
     scales: FloatArray,
     sample: IntArray,
-    deviations: FloatArray,
-    member_rows: FloatArray,
+    covariance: Covariance,
+    member_covariance: Covariance,
     displacement: FloatArray,
 ) -> TailWeights:
     """Return the weights of the unit rows `scales[i] * rows[i]`. A row with a scale of zero has weight one.
 
-    `deviations` are the rows of `sample` minus their mean. `displacement` continues the policy's change since
-    the first version.
+    `covariance` is of `sample`, and `member_covariance` is from `factor_members`. `displacement` continues
+    the policy's change since the first version.
     """
+    deviations, member_rows = covariance.deviations, member_covariance.deviations
     central, supported, unopposed = np.ones((3, len(scales)), np.float32)
     # Rows in earlier tails lose their `central` weight, so that the next axis is a new one.
-    axis_finder = _AxisFinder(deviations, member_rows)
+    axis_finder = _AxisFinder(covariance, member_covariance)
     for _ in range(_AXIS_COUNT):
         axis, own_projections = axis_finder.find_axis(central[sample])
         projections, member_projections = rows @ axis * scales, member_rows @ axis
@@ -114,13 +122,13 @@ def _estimate_bulk(values: FloatArray) -> tuple[float, float]:
 
 
 class _AxisFinder:
-    """Works on the Gram matrix of `deviations`, in the metric that whitens `member_rows`."""
+    """Works on the Gram matrix of the sample's deviations, in the metric that whitens the members' rows."""
 
-    def __init__(self, deviations: FloatArray, member_rows: FloatArray) -> None:
-        self._deviations, self._member_rows = deviations, member_rows
-        products, count = member_rows @ deviations.T, len(member_rows)
-        self._coefficients = Covariance(member_rows).solve_damped(_MEMBER_RIDGE / count, products) / count
-        self._gram = deviations @ deviations.T - products.T @ self._coefficients
+    def __init__(self, covariance: Covariance, member_covariance: Covariance) -> None:
+        self._deviations, self._member_rows = covariance.deviations, member_covariance.deviations
+        products, count = self._member_rows @ self._deviations.T, len(self._member_rows)
+        self._coefficients = member_covariance.solve_damped(_MEMBER_RIDGE / count, products) / count
+        self._gram = covariance.unweighted_products - products.T @ self._coefficients
 
     def find_axis(self, weights: FloatArray) -> tuple[FloatArray, FloatArray]:
         """Return the axis of the largest weighted variance, and what each row adds to its own projection."""

@@ -24,9 +24,7 @@ def limit_step(
     `base_parameters`, or no further from them than the reference is. A non-finite divergence fails both.
     """
     lattice_step, states = reference.basis.spec.lattice_step, reference.states
-    base_outputs = (
-        states.outputs if base_parameters is reference.parameters else states.compute_outputs(base_parameters)
-    )
+    base_outputs = reference.get_base_outputs(base_parameters)
     max_drift = max(config.max_drift_divergence, states.compute_divergence(base_outputs, states.outputs))
     coefficient_lag = float(np.linalg.norm(reference.parameters - base_parameters)) / len(values) ** 0.5
     lag_fraction = min(coefficient_lag / reference.step_rule.max_coefficient_lag, 1)
