@@ -1,50 +1,126 @@
-"""Time the device table with 10,000,000 synthetic rows and three labels."""
+"""Time the device table of a large fleet without a cluster (journal/decisions/table-rebuild.md).
 
-import tempfile
+    python -m experiments.device_table DIRECTORY DEVICE_COUNT [KIND]
+
+The first run writes DIRECTORY/cluster, which can also be started. Its devices have three labels of few
+values. KIND `serial` adds a label that differs for each device, and `relabelled` enrols all devices twice.
+"""
+
+import hashlib
+import json
+import os
+import shutil
+import sys
 import time
+from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
-from fleetgrad.coordinator.entries import Entry, Rollout
+from fleetgrad.config.replica import ClusterLayout, load_replica_config
+from fleetgrad.config.scenario import JobConfig
+from fleetgrad.coordinator.entries import Device, Enrolment, Entry, LabelShare, Rollout
+from fleetgrad.coordinator.state import create_entry
+from fleetgrad.deployment.addresses import plan_addresses
+from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.server.devices.records import RECORD
 from fleetgrad.server.devices.summary import summarize_rollout
 from fleetgrad.server.devices.table import DeviceTable
-from fleetgrad.storage.archive import Archive
-from fleetgrad.storage.archive_schema import IN_MEMORY
+from fleetgrad.storage.archive import Archive, open_replica_archive
 
-ROW_COUNT, PAGE_ROW_COUNT = 10_000_000, 50_000
+ENTRY_DEVICE_COUNT, PAGE_ROW_COUNT = 8000, 50_000
 
 
-def measure_table(directory: Path) -> None:
-    table, archive, rng = (
-        DeviceTable(directory, "", "a", {"a": 1}),
-        Archive(IN_MEMORY),
-        np.random.default_rng(0),
+def enrol_devices(path: Path, device_count: int, kind: str) -> None:
+    archive = Archive(path)
+    archive.connection.executescript("PRAGMA synchronous = OFF; PRAGMA cache_size = -1048576")
+    for suffix in ("", "x") if kind == "relabelled" else ("",):
+        with archive.write_transaction():
+            for first_index in range(0, device_count, ENTRY_DEVICE_COUNT):
+                devices = [
+                    Device(
+                        f"device-{i}",
+                        os.urandom(32),
+                        {
+                            "region": str(i * 50 // device_count),
+                            "model": f"{i % 7}{suffix}",
+                            "tariff": str(i % 3),
+                        }
+                        | ({"serial": f"S{i}"} if kind == "serial" else {}),
+                    )
+                    for i in range(first_index, min(first_index + ENTRY_DEVICE_COUNT, device_count))
+                ]
+                archive._append_entry(create_entry(archive.state, Enrolment(devices), time.time()))
+            archive.entries.save_state()
+    archive.close()
+
+
+def measure_call(name: str, call: Callable[[], object]) -> object:
+    start_time, start_cpu_seconds = time.monotonic(), sum(os.times()[:4])
+    result = call()
+    seconds, cpu_seconds = time.monotonic() - start_time, sum(os.times()[:4]) - start_cpu_seconds
+    print(
+        json.dumps({"name": name, "seconds": round(seconds, 2), "cpu_seconds": round(cpu_seconds, 2)}),
+        flush=True,
     )
-    columns, log = table.permissions.columns, table.permissions.log
-    columns.reserve_rows(ROW_COUNT + 1)
-    log.device_count, log.label_column_count, log.rollout = ROW_COUNT, 3, Rollout(b"", 0.0)
-    for index in range(3):
-        columns.add_column(f"label_{index}", "<u8")
-        columns[f"label_{index}"][:] = rng.integers(2**64, size=columns.row_count, dtype=np.uint64)
-    start_time, records = time.process_time(), np.ones(PAGE_ROW_COUNT, RECORD)
-    records["release"], records["grant_index"] = 0x800, 2
-    for first_row in range(1, ROW_COUNT, PAGE_ROW_COUNT):
-        records["agent_index"] = np.arange(first_row, first_row + PAGE_ROW_COUNT)
+    return result
+
+
+def merge_reports(table: DeviceTable, head_index: int) -> None:
+    """Three tenths of the devices report."""
+    device_count, rng = table.permissions.log.device_count, np.random.default_rng(head_index)
+    for first_row in range(1, device_count + 1, PAGE_ROW_COUNT):
+        rows = np.arange(first_row, min(first_row + PAGE_ROW_COUNT, device_count + 1))
+        rows = rows[rng.random(len(rows)) < 0.3]
+        records = np.zeros(len(rows), RECORD)
+        records["agent_index"], records["release"], records["activity"] = rows, 0x800, rows % 3 + 1
+        records["grant_index"] = records["report_index"] = records["acknowledged_index"] = head_index
+        records["report_counter"], records["report_time"] = rng.integers(1 << 20, size=len(rows)), time.time()
         table.records.merge_records(records)
-    print(f"merge every row: {time.process_time() - start_time:.2f} CPU s")
-    for log.change_index, fraction in ((2, 1.0), (3, 0.0)):
-        start_time = time.process_time()
-        table.permissions.apply_entry(archive, Entry(log.change_index, b"", b"", 0, Rollout(b"", fraction)))
-        print(f"apply fraction={fraction}: {time.process_time() - start_time:.2f} CPU s")
-    for _ in range(3):
-        start_time = time.process_time()
-        with table.open_view(1.0) as view:
-            count = summarize_rollout(archive, view).unstopped_count
-        print(f"unstopped_count={count}: {time.process_time() - start_time:.2f} CPU s")
+
+
+def count_devices(table: DeviceTable, archive: Archive) -> list[object]:
+    with table.open_view(1.0) as view:
+        summary = summarize_rollout(archive, view)
+    return [summary.unstopped_count, summary.acting_count, summary.activity_counts, summary.labels]
+
+
+def main(directory: Path, device_count: int, kind: str = "") -> None:
+    layout = ClusterLayout(directory / "cluster")
+    if is_new := not layout.directory.exists():
+        create_cluster(layout.directory, JobConfig(), plan_addresses())
+    path = load_replica_config(layout.get_replica_config_path("replica-0")).initial_archive_path
+    if is_new:
+        enrol_devices(path, device_count, kind)
+    shutil.rmtree(directory / "devices", ignore_errors=True)
+    archive, open_table = (
+        open_replica_archive(path, 1),
+        partial(DeviceTable, directory / "devices", "", "a", {"a": 1}),
+    )
+    table, index, key = open_table(), archive.head_index, archive.state.rollout.key
+    measure_call("rebuild", partial(table.follow_log, archive))
+    measure_call("merge reports", partial(merge_reports, table, index))
+    measure_call("first checkpoint", table.save_checkpoint)
+    measure_call("checkpoint without a change", table.save_checkpoint)
+    del table
+    table = measure_call("open", open_table)
+    digest = hashlib.sha256()
+    for name, rollout in (
+        ("set 0.5", Rollout(key, 0.5)),
+        ("set 0 by label", Rollout(key, 0.5, (LabelShare({"model": "3"}, 0.0),))),
+        ("set 0", Rollout(key, 0.0)),
+    ):
+        index += 1
+        measure_call(name, partial(table._apply_entry, archive, Entry(index, b"", b"", 0, rollout)))
+        merge_reports(table, index)
+        digest.update(repr(measure_call("count", partial(count_devices, table, archive))).encode())
+    measure_call("checkpoint after the commands", table.save_checkpoint)
+    for name in sorted(table.permissions.columns.names):
+        digest.update(table.permissions.columns[name].data)
+    print(json.dumps({"digest": digest.hexdigest()[:16]}))
+    shutil.rmtree(directory / "devices")
 
 
 if __name__ == "__main__":
-    with tempfile.TemporaryDirectory() as name:
-        measure_table(Path(name))
+    main(Path(sys.argv[1]), int(sys.argv[2]), *sys.argv[3:])

@@ -5,7 +5,7 @@ import math
 import os
 from collections import Counter, defaultdict
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from functools import partial
+from functools import lru_cache, partial
 
 from fleetgrad.coordinator.entries import LabelShare, Ramp, Rollout
 from fleetgrad.errors import InputError
@@ -240,10 +240,23 @@ def list_label_conditions(rollout: Rollout | None) -> tuple[list[dict[str, str]]
     ]
 
 
+@lru_cache(4)
+def _create_keyed_hash(key: bytes) -> hashlib.blake2b:
+    return hashlib.blake2b(key=key, digest_size=8)
+
+
+def hash_agent_ids(key: bytes, agent_ids: Iterable[bytes]) -> bytes:
+    """Return the thresholds of `agent_ids`. Both are little-endian 64-bit numbers."""
+    copy_hash, digests = _create_keyed_hash(key).copy, []
+    for agent_id in agent_ids:
+        (keyed_hash := copy_hash()).update(agent_id)
+        digests.append(keyed_hash.digest())
+    return b"".join(digests)
+
+
 def compute_threshold(key: bytes, agent_id: int) -> int:
     """Return a uniform 64-bit number. The device acts if that is below `compute_threshold_limit`."""
-    digest = hashlib.blake2b(agent_id.to_bytes(8, "little"), key=key, digest_size=8).digest()
-    return int.from_bytes(digest, "little")
+    return int.from_bytes(hash_agent_ids(key, [agent_id.to_bytes(8, "little")]), "little")
 
 
 def compute_threshold_limit(fraction: float) -> int:

@@ -31,7 +31,7 @@ def get_staging_path(path: Path) -> Path:
     return path.with_name(f"{path.name}.partial")
 
 
-def write_file_durably(path: Path, content: bytes, mode: int = 0o600) -> None:
+def write_file_durably(path: Path, content: bytes | memoryview, mode: int = 0o600) -> None:
     """Replace `path` atomically. After a power loss it has either the old or the new content."""
     create_directory_durably(path.parent)
     staging_path = get_staging_path(path)

@@ -151,6 +151,19 @@ class AgentStore:
         agent_indexes[order] = msgspec.json.decode(text)
         return agent_indexes
 
+    def read_agent_ids(self, first_index: int, names: list[str]) -> IntArray | None:
+        """Return the IDs of the devices from `first_index` on, or None unless they have exactly `names`."""
+        condition = "WHERE agent_index >= ?1 AND agent_index < ?1 + ?2"
+        [(names_text, text, copied_text)] = self._database.fetch_rows(
+            "SELECT json_group_array(name), json_group_array(agent_id), "
+            f"(SELECT json_group_array(agent_id) FROM agent_checksums {condition}) FROM agents {condition}",
+            first_index,
+            len(names),
+        )
+        if text != copied_text or names_text != encode_json(names):
+            return None
+        return np.array(msgspec.json.decode(text), np.int64)
+
     def find_revoked(self, agent_indexes: Collection[int]) -> set[int]:
         [(text,)] = self._database.fetch_rows(
             "SELECT json_group_array(json_array(value, is_listed, is_marked)) FROM "

@@ -49,7 +49,7 @@ class Archive:
     def __init__(self, path: Path, read_only: bool = False, reports_damage: bool = False) -> None:
         """With `reports_damage`, a failed check makes the replica's archiver verify and repair `path`."""
         database = ArchiveDatabase(path, read_only, reports_damage)
-        self._database = database
+        self.path, self._database = path, database
         self.connection = database.connection
         """For transactions, online backup and unverified queries. See `archive_schema` for the tables."""
         self.hold_transaction, self.report_damage = database.hold_transaction, database.report_damage

@@ -143,6 +143,11 @@ class EntryStore:
                 return bytes(data)
         raise self._database.report_damage(f"the hash chain is broken at index={record.entry_index}")
 
+    def read_entry_size(self, record: AdminRecord) -> int:
+        """It reads no content, so the result is not verified."""
+        statement = "SELECT total(length(data)) FROM entries WHERE entry_index = ?"
+        return int(self._database.fetch_rows(statement, record.entry_index)[0][0])
+
     def find_hash(self, index: int) -> bytes | None:
         """Return the hash of the entry at `index`, unless it precedes the last pruned one."""
         end = self.read_pruned_end()

@@ -4,7 +4,10 @@ import contextlib
 import errno
 import random
 import shutil
+import tempfile
+import threading
 from collections import defaultdict
+from pathlib import Path
 
 import msgspec
 import numpy as np
@@ -91,6 +94,7 @@ class Model:
         match rng.randrange(12):
             case 0 | 1 | 2:
                 replica.table.save_checkpoint()
+                check_checkpoint(replica)
             case 3 | 4:
                 replica.open_table()
             case 5:
@@ -124,6 +128,17 @@ class Model:
         assert all(states.is_unstopped[i] or states.is_in_rollout[i] for i in self.leases)
 
 
+def check_checkpoint(replica):
+    """A segment's file may be damaged. Otherwise no write is missing from it."""
+    directory = replica.directory / "table"
+    for group, saved in checkpoints.read_manifest(directory).groups.items():
+        expected = getattr(replica.table, group).columns
+        actual = columns.Columns({name: expected[name].dtype for name in expected.names})
+        with tempfile.TemporaryDirectory() as name:  # loading deletes damaged files
+            if checkpoints.load_columns(shutil.copytree(directory, Path(name) / "table"), saved, actual):
+                assert all((actual[name] == expected[name]).all() for name in expected.names)
+
+
 def fail_write(monkeypatch, write_count):
     write_file, counts = checkpoints.write_file_durably, iter(range(write_count))
 
@@ -137,7 +152,7 @@ def fail_write(monkeypatch, write_count):
 
 @pytest.mark.parametrize("seed", range(12))
 def test_table_equals_a_replay_through_crashes_and_damage(tmp_path, monkeypatch, seed):
-    monkeypatch.setattr(checkpoints, "SEGMENT_ROW_COUNT", 16)
+    monkeypatch.setattr(columns, "SEGMENT_ROW_COUNT", 16)
     monkeypatch.setattr(columns, "CHUNK_ROW_COUNT", 13)
     monkeypatch.setattr(contact_ring, "RECORD_COUNT", 1024)
     monkeypatch.setattr(ramps, "_MAX_WHOLE_ROLLOUT_BYTES", 0)
@@ -178,6 +193,34 @@ def test_restart_after_a_crash_replays_only_the_tail(cluster, monkeypatch, is_di
     cluster.counting.open_table()
     cluster.counting.update_table()
     assert indexes == [head_index - 2, head_index - 1, head_index]
+
+
+def test_table_changes_while_a_checkpoint_of_its_earlier_state_is_written(cluster, monkeypatch):
+    replica, is_released, write_file = cluster.counting, threading.Event(), checkpoints.write_file_durably
+    monkeypatch.setattr(table, "_CHECKPOINT_INTERVAL_SECONDS", 0)
+    monkeypatch.setattr(checkpoints, "write_file_durably", lambda *a: is_released.wait(60) and write_file(*a))
+    cluster.set_rollout(1.0)
+    cluster.fetch_policy()
+    expected = cluster.summarize_rollout()
+    replica.table.save_due_checkpoint()
+    cluster.set_rollout(0.0)
+    assert cluster.count_devices() == (1, 0)
+    replica.table.save_due_checkpoint()
+    assert not (replica.directory / "table" / "manifest").exists()
+    is_released.set()
+    replica.open_table()
+    assert replica.summarize_rollout() == expected
+
+
+def test_checkpoint_hashes_only_the_columns_that_changed(cluster, monkeypatch):
+    cluster.counting.table.save_checkpoint()
+    cluster.counting.open_table()
+    calls = []
+    monkeypatch.setattr(checkpoints, "_format_file_name", record_calls(checkpoints._format_file_name, calls))
+    cluster.set_rollout(1.0)
+    cluster.counting.update_table()
+    cluster.counting.table.save_checkpoint()
+    assert {name for name, _ in calls} == {"first_start_index", "previous_stop_index", "start_index"}
 
 
 def test_files_that_are_deleted_while_the_table_is_open_hide_no_device(cluster):

@@ -14,6 +14,7 @@ Label = tuple[str, str]
 SPELLING_BITS = 32
 """The low bits of a label's hash. The others depend only on `fold_label`."""
 _BUCKET_BITS = 16
+_MAX_COMPARED_HASH_COUNT = 8
 
 
 def _digest_label(label: Label) -> int:
@@ -56,6 +57,11 @@ class HashIndex:
 
     def find_numbers(self, values: Column) -> IntArray:
         """Return 1 plus the index of each of `values` in `hashes`, or 0 if it is absent."""
+        if len(self._hashes) <= _MAX_COMPARED_HASH_COUNT:
+            numbers = np.zeros(len(values), np.uint8)
+            for value, number in zip(self._hashes[:-1], self._numbers.astype(np.uint8), strict=False):
+                numbers |= (values == value).view(np.uint8) * number
+            return numbers.astype(np.intp)
         indexes = self._bucket_starts.take(self._get_buckets(values))
         for _ in range(self._max_bucket_size - 1):
             indexes += self._hashes.take(indexes) < values

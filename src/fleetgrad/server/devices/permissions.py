@@ -3,12 +3,12 @@
 import bisect
 import math
 from collections.abc import Iterator
-from itertools import chain
+from itertools import zip_longest
 
 import msgspec
 import numpy as np
 
-from fleetgrad.arrays import IntArray
+from fleetgrad.arrays import BoolArray, IntArray
 from fleetgrad.config.coordinator import MAX_LEASE_HOURS
 from fleetgrad.coordinator.entries import (
     MAX_ISOLATION_SECONDS,
@@ -27,16 +27,18 @@ from fleetgrad.coordinator.entries import (
     Rollout,
     RolloutEntry,
     Round,
-    decode_entry,
 )
 from fleetgrad.coordinator.ramps import apply_rollout_entry
-from fleetgrad.coordinator.rollout import compute_threshold
 from fleetgrad.coordinator.stops import PermissionChange
 from fleetgrad.protocol.messages import LEASE_SECONDS
-from fleetgrad.server.admin.changes.devices import compute_agent_ids
 from fleetgrad.server.devices.columns import Column, Columns, Rows, iterate_chunks, map_chunks
 from fleetgrad.server.devices.commands import Command, StopSelection, infer_labels, record_command
-from fleetgrad.server.devices.labels import hash_label
+from fleetgrad.server.devices.enrolments import (
+    EnrolledColumns,
+    EnrolmentDecoder,
+    compute_thresholds,
+    convert_enrolment,
+)
 from fleetgrad.server.devices.shares import STEP_BITS, ShareMatcher
 from fleetgrad.storage.archive import Archive
 
@@ -196,6 +198,11 @@ def _get_running_steps(rollout: Rollout | None) -> dict[bytes, int]:
     return {r.ramp_id: r.step_index for r in (rollout.ramps if rollout else ()) if r.progress < 1}
 
 
+def _compact_rows(rows: IntArray) -> Rows:
+    is_range = len(rows) and (np.diff(rows) == 1).all()
+    return slice(int(rows[0]), int(rows[-1]) + 1) if is_range else rows
+
+
 class Permissions:
     def __init__(self, log: LogSummary) -> None:
         """The caller fills `columns` as of `log`."""
@@ -206,16 +213,20 @@ class Permissions:
     def list_label_hashes(self, rows: Rows) -> list[Column]:
         return [self.columns[f"label_{index}"][rows] for index in range(self.log.label_column_count)]
 
-    def iterate_new_entries(self, archive: Archive) -> Iterator[Entry]:
+    def iterate_new_entries(self, archive: Archive, decoder: EnrolmentDecoder) -> Iterator[Entry]:
         """A skipped round can only delay an expiry, or an acknowledgement by version."""
         applied_index, head_index = self.log.head_index, archive.head_index
-        first_index = max(applied_index + 1, head_index - _MAX_REPLAYED_ENTRY_COUNT, archive.first_index)
-        if first_index > applied_index + 1:
-            self.log.version = archive.entries.find_version_at(first_index - 1)
-            for record in archive.entries.admin_index.list_records(applied_index, archive.state):
-                if record.entry_index < first_index:
-                    yield decode_entry(archive.entries.read_admin_entry(record))
-        yield from archive.iterate_entries(first_index, head_index)
+        if head_index <= applied_index:
+            return
+        next_index = max(applied_index + 1, head_index - _MAX_REPLAYED_ENTRY_COUNT, archive.first_index)
+        if next_index > applied_index + 1:
+            self.log.version = archive.entries.find_version_at(next_index - 1)
+        records = archive.entries.admin_index.list_records(applied_index, archive.state)
+        for entry in decoder.iterate_entries(archive, records):
+            yield from archive.iterate_entries(next_index, entry.index - 1)
+            yield entry
+            next_index = max(next_index, entry.index + 1)
+        yield from archive.iterate_entries(next_index, head_index)
 
     def apply_entry(self, archive: Archive, entry: Entry) -> None:
         log, body = self.log, entry.body
@@ -247,12 +258,12 @@ class Permissions:
             case Revocation():
                 rows = np.array([i for i in body.agent_indexes if 0 < i <= log.device_count], np.intp)
                 rows = rows[self.columns["revocation_index"][rows] == 0]
-                self.columns["revocation_index"][rows] = entry.index
+                self.columns.set_values("revocation_index", rows, entry.index)
                 self._update_periods(rows, entry.index, command.first_index)
-                self._record_commands(rows, np.full(len(rows), command.first_index))
+                self._record_commands(rows, np.ones(len(rows), bool), np.uint32(command.first_index))
             case FirmwareRecord():
-                releases = np.array(body.releases, np.uint32)
-                np.maximum.at(self.columns["logged_release"], body.agent_indexes, releases)
+                rows, releases = np.array(body.agent_indexes, np.intp), np.array(body.releases, np.uint32)
+                self.columns.raise_values("logged_release", rows, releases)
             case Rollback():
                 log.rollback_index = entry.index
             case KeyChange(action=KeyAction.ROOT):
@@ -313,89 +324,83 @@ class Permissions:
                 for chunk in iterate_chunks(1, self.log.device_count + 1):
                     keys = columns["step_key"][chunk]
                     rows = chunk.start + np.flatnonzero((keys > previous_key) & (keys <= key))
-                    columns["step_key"][rows] = 0
-                    self._toggle_periods(rows, index)
+                    if len(rows):
+                        columns.set_values("step_key", rows, 0)
+                        was_in_rollout = columns["start_index"][rows] > columns["stop_index"][rows]
+                        self._change_periods(rows, was_in_rollout, ~was_in_rollout, index)
 
     def _enrol_devices(self, archive: Archive, body: Enrolment, index: int, command_index: int) -> bool:
         """Return True if new labels take a device out of the rollout."""
-        log, devices = self.log, body.devices
-        agent_ids = compute_agent_ids([device.name for device in devices])
-        rows = archive.agents.find_agent_indexes(agent_ids)
-        if not rows.all():
-            raise archive.report_damage(f"table=agents lacks a device of the entry at index={index}")
-        if (rows <= log.device_count).any() or len(np.unique(rows)) < len(rows):  # the IDs may collide
-            agents = archive.agents.find_agents("agent_index", rows.tolist())
-            offsets = {row: i for i, row in enumerate(rows.tolist()) if agents[row].name == devices[i].name}
-            devices, selection = [devices[i] for i in offsets.values()], list(offsets.values())
-            agent_ids, rows = agent_ids[selection], rows[selection]
-        log.device_count = int(rows.max(initial=log.device_count))
-        self.columns.reserve_rows(log.device_count + 1)
-        self.columns["agent_id"][rows] = agent_ids
-        labels = [device.labels.items() for device in devices]
-        label_counts = np.fromiter(map(len, labels), np.intp)
-        while log.label_column_count < label_counts.max(initial=0):
-            self.columns.add_column(f"label_{log.label_column_count}", "<u8")
+        log, columns, key = self.log, self.columns, self.log.rollout.key if self.log.rollout else None
+        enrolled = body if isinstance(body, EnrolledColumns) else convert_enrolment(archive, body, key)
+        log.device_count = int(enrolled.rows.max(initial=log.device_count))
+        columns.reserve_rows(log.device_count + 1)
+        rows = _compact_rows(enrolled.rows)
+        columns.set_values("agent_id", rows, enrolled.agent_ids)
+        while log.label_column_count < len(enrolled.label_hashes):
+            columns.add_column(f"label_{log.label_column_count}", "<u8")
             log.label_column_count += 1
-        hashes = np.zeros((len(rows), log.label_column_count), np.uint64)
-        is_used = np.arange(log.label_column_count) < label_counts[:, None]
-        hashes[is_used] = np.fromiter(map(hash_label, chain.from_iterable(labels)), np.uint64)
-        for i, column in enumerate(hashes.T):
-            self.columns[f"label_{i}"][rows] = column
+        for i, hashes in zip_longest(range(log.label_column_count), enrolled.label_hashes, fillvalue=0):
+            columns.set_values(f"label_{i}", rows, hashes)
         if self._may_lack_enrolments():
             log.restored_count = log.device_count
-        self._compute_thresholds(rows)
+        if key is not None and key == enrolled.rollout_key:
+            columns.set_values("threshold", rows, enrolled.thresholds)
+        else:
+            self._compute_thresholds(rows)
         return self._update_periods(rows, index, command_index)
 
     def _compute_thresholds(self, rows: Rows) -> None:
         if rollout := self.log.rollout:
-            thresholds = [compute_threshold(rollout.key, i) for i in self.columns["agent_id"][rows].tolist()]
-            self.columns["threshold"][rows] = np.array(thresholds, np.uint64)
+            thresholds = compute_thresholds(rollout.key, self.columns["agent_id"][rows])
+            self.columns.set_values("threshold", rows, thresholds)
 
-    def _toggle_periods(self, rows: IntArray, index: int) -> None:
-        """End the period of each of `rows` that is in the rollout, and start one for the others."""
-        columns = self.columns
-        was_in_rollout = columns["start_index"][rows] > columns["stop_index"][rows]
-        columns["stop_index"][rows[was_in_rollout]] = index
-        rows = rows[~was_in_rollout]
-        columns["first_start_index"][rows[columns["start_index"][rows] == 0]] = index
-        columns["previous_stop_index"][rows] = columns["stop_index"][rows]
-        columns["start_index"][rows] = index
+    def _change_periods(
+        self, rows: Rows, was_in_rollout: BoolArray, is_in_rollout: BoolArray, index: int
+    ) -> None:
+        """These columns only rise. A maximum is several times as fast as a write to selected rows."""
+        columns, value = self.columns, np.uint32(index)
+        if (is_stopping := was_in_rollout & ~is_in_rollout).any():
+            columns.raise_values("stop_index", rows, is_stopping * value)
+        if (is_starting := is_in_rollout & ~was_in_rollout).any():
+            is_first = is_starting & (columns["start_index"][rows] == 0)
+            columns.raise_values("first_start_index", rows, is_first * value)
+            columns.raise_values("previous_stop_index", rows, is_starting * columns["stop_index"][rows])
+            columns.raise_values("start_index", rows, is_starting * value)
 
-    def _record_commands(self, rows: IntArray, command_indexes: IntArray) -> None:
+    def _record_commands(
+        self, rows: Rows, is_selected: BoolArray, command_indexes: Column | np.uint32
+    ) -> None:
         """A command that a row drops is never later than its `previous_command_index`."""
-        previous_indexes, last_indexes = (self.columns[f"{n}_command_index"] for n in ("previous", "last"))
-        changed_rows = rows[last_indexes[rows] != command_indexes]
-        previous_indexes[changed_rows] = np.maximum(
-            previous_indexes[changed_rows], last_indexes[changed_rows]
-        )
-        last_indexes[rows] = command_indexes
+        last_indexes = self.columns["last_command_index"][rows]
+        if (is_changed := is_selected & (last_indexes != command_indexes)).any():
+            self.columns.raise_values("previous_command_index", rows, is_changed * last_indexes)
+            indexes = is_changed * command_indexes | ~is_changed * last_indexes
+            self.columns.set_values("last_command_index", rows, indexes)
 
     def _update_periods(self, rows: Rows, index: int, command_index: int) -> bool:
         """Return True if the command at `command_index` stops one of `rows`, now or during its ramp."""
         columns = self.columns
-        row_indexes = np.arange(rows.start, rows.stop) if isinstance(rows, slice) else rows
-        if not len(row_indexes):
+        if not len(was_in_rollout := columns["start_index"][rows] > columns["stop_index"][rows]):
             return False
-        was_in_rollout = columns["start_index"][rows] > columns["stop_index"][rows]
-        columns["share_index"][rows], is_in_rollout, step_keys = self._matcher.match_devices(
+        share_indexes, is_in_rollout, step_keys = self._matcher.match_devices(
             self.list_label_hashes(rows), columns["threshold"][rows]
         )
-        command_indexes = np.full(len(row_indexes), command_index)
-        if len(offsets := np.flatnonzero(step_keys)):
-            slots = step_keys[offsets] >> STEP_BITS
-            is_reached = step_keys[offsets] <= self._list_reached_keys()[slots]
-            is_in_rollout[offsets[is_reached]] ^= True
-            step_keys[offsets[is_reached]] = 0
-            is_leaving = ~is_reached & is_in_rollout[offsets]
-            command_indexes[offsets[is_leaving]] = np.take(
-                list(self.log.ramp_indexes.values()), slots[is_leaving]
-            )
-        is_revoked = columns["revocation_index"][rows] > 0
-        is_in_rollout &= ~is_revoked
-        step_keys[is_revoked], command_indexes[is_revoked] = 0, command_index
-        columns["step_key"][rows] = step_keys
-        self._toggle_periods(row_indexes[is_in_rollout != was_in_rollout], index)
+        is_enrolled = columns["revocation_index"][rows] == 0
+        command_indexes = np.full(len(step_keys), command_index, np.uint32)
+        if (step_keys := step_keys * is_enrolled).any():
+            slots = (step_keys >> STEP_BITS).astype(np.intp)
+            is_reached = (step_keys > 0) & (step_keys <= self._list_reached_keys().take(slots))
+            is_in_rollout ^= is_reached
+            step_keys *= ~is_reached
+            ramp_indexes = np.array(list(self.log.ramp_indexes.values()), np.uint32).take(slots)
+            command_indexes += (ramp_indexes - command_indexes) * (is_in_rollout & (step_keys > 0))
+        is_in_rollout &= is_enrolled
+        for name, values in (("share_index", share_indexes), ("step_key", step_keys)):
+            if (columns[name][rows] != values).any():
+                columns.set_values(name, rows, values)
+        self._change_periods(rows, was_in_rollout, is_in_rollout, index)
 
-        is_leaving = np.where(is_in_rollout, step_keys > 0, was_in_rollout)
-        self._record_commands(row_indexes[is_leaving], command_indexes[is_leaving])
-        return bool((command_indexes[is_leaving] == command_index).any())
+        is_leaving = is_in_rollout & (step_keys > 0) | was_in_rollout & ~is_in_rollout
+        self._record_commands(rows, is_leaving, command_indexes)
+        return bool((is_leaving & (command_indexes == command_index)).any())

@@ -3,6 +3,8 @@
 Invariant: a merge is idempotent, commutative and associative, so rows may be lost, repeated and reordered.
 """
 
+from functools import reduce
+
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, IntArray
@@ -76,19 +78,20 @@ class Records:
         """Call it after a checkpoint has filled `columns`."""
         self.reserve_rows(self.columns.row_count)
         for rows in iterate_chunks(0, self.columns.row_count):
-            self._changes["change_number"][rows] = np.any(
-                [self.columns[name][rows] for name in (*_MAXIMUM_DTYPES, "report_index")], axis=0
+            values = reduce(
+                np.bitwise_or, (self.columns[n][rows] for n in (*_MAXIMUM_DTYPES, "report_index"))
             )
+            self._changes.set_values("change_number", rows, values > 0)
 
     def _mark_rows(self, rows: IntArray) -> None:
         if len(rows):
             self.change_number += 1
-            self._changes["change_number"][rows] = self.change_number
+            self._changes.set_values("change_number", rows, self.change_number)
 
     def raise_values(self, name: str, rows: IntArray, values: Column) -> None:
-        is_higher = values > self.columns[name][rows]
-        np.maximum.at(self.columns[name], rows[is_higher], values[is_higher])
-        self._mark_rows(rows[is_higher])
+        if len(indexes := np.flatnonzero(values > self.columns[name][rows])):
+            self.columns.raise_values(name, rows := rows[indexes], values[indexes])
+            self._mark_rows(rows)
 
     def _is_newer_report(self, records: Column, rows: IntArray) -> BoolArray:
         is_newer = np.zeros(len(rows), bool)
@@ -110,7 +113,7 @@ class Records:
             indexes = indexes[np.diff(rows[indexes], append=-1) != 0]
         rows = rows[indexes]
         for name in reversed(_REPORT_DTYPES):  # a concurrent reader sees no `report_index` without a release
-            self.columns[name][rows] = records[name][indexes]
+            self.columns.set_values(name, rows, records[name][indexes])
         self._mark_rows(rows)
 
     def read_changed_records(self, after_number: int, first_row: int, min_count: int) -> tuple[Column, int]:

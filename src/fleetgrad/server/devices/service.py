@@ -119,6 +119,8 @@ class DeviceService:
             except (OSError, DamagedArchiveError) as error:
                 if (failure := f"cannot update the device table: {error}") != self._failure:
                     logger.warning(failure)
+                if self._table:
+                    self._table.close()
                 self._table, self._failure = None, failure
                 raise UnavailableError(failure) from error
 
@@ -215,7 +217,7 @@ class DeviceService:
             self._is_closing.set()
             self._executor.shutdown(cancel_futures=True)
             if self._table:
-                with contextlib.suppress(OSError):
+                with contextlib.suppress(OSError), contextlib.closing(self._table):
                     self._table.save_checkpoint()
 
     async def search_labels(

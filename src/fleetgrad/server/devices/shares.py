@@ -6,6 +6,7 @@ depends on one ramp and is monotonic, so the device enters or leaves the rollout
 """
 
 from collections.abc import Iterable, Sequence
+from functools import reduce
 from typing import NamedTuple
 
 import numpy as np
@@ -87,7 +88,7 @@ class _LabelSets:
         """Return columns that together have the number of every set that each device has."""
         zeros = np.zeros(row_count, np.uint64)
         return [
-            self._set_index.find_numbers(sum(map(hashes.take, label_numbers), zeros))
+            self._set_index.find_numbers(sum(map(hashes.take, label_numbers if hashes.any() else ()), zeros))
             for hashes in self._hashes_by_keys
         ]
 
@@ -123,8 +124,9 @@ class ShareMatcher:
         """The result is as of the rollout that the constructor got."""
         label_numbers = self._sets.find_labels(label_hashes)
         set_numbers = self._sets.find_sets(label_numbers, len(thresholds))
-        first_ranks = (np.min(list(map(r.take, set_numbers)), axis=0) for r in self._share_ranks)
-        share_indexes = (next(first_ranks) + 1) % len(self._share_limits)
+        first_ranks = (reduce(np.minimum, map(r.take, set_numbers)) for r in self._share_ranks)
+        share_indexes = next(first_ranks) + 1
+        share_indexes *= share_indexes < len(self._share_limits)
         is_in_rollout = thresholds < self._share_limits.take(share_indexes)  # once every ramp has ended
         step_keys = np.zeros(len(thresholds), np.uint16)
         if not (self._rollout and self._rollout.ramps):

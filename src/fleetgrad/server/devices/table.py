@@ -11,6 +11,7 @@ import os
 import threading
 import time
 from collections.abc import Iterator, Mapping
+from concurrent.futures import Future
 from pathlib import Path
 
 import msgspec
@@ -20,7 +21,7 @@ from msgspec.structs import replace
 from fleetgrad.config.replica import Membership
 from fleetgrad.coordinator.entries import Entry, RolloutEntry
 from fleetgrad.server.devices import checkpoints, saved_table
-from fleetgrad.server.devices.columns import Column, iterate_chunks
+from fleetgrad.server.devices.columns import Column, iterate_chunks, map_chunks
 from fleetgrad.server.devices.contact_ring import ContactReader, RunCursor, get_ring_path
 from fleetgrad.server.devices.coverage import (
     Coverage,
@@ -32,6 +33,7 @@ from fleetgrad.server.devices.coverage import (
     merge_coverage,
     merge_gaps,
 )
+from fleetgrad.server.devices.enrolments import EnrolmentDecoder
 from fleetgrad.server.devices.leases import MIN_LEASE_RELEASE, TableView, find_released_indexes
 from fleetgrad.server.devices.permissions import ExpiredLeases, LogSummary, Permissions
 from fleetgrad.server.devices.records import RECORD, Records, convert_contacts
@@ -39,6 +41,8 @@ from fleetgrad.storage.archive import Archive
 
 PAGE_RECORD_COUNT = 30_000
 _CHECKPOINT_INTERVAL_SECONDS = 60.0
+_MAX_REPLAY_SECONDS = 2.0
+"""Once the entries after the checkpoint have taken longer to apply, the next one is due sooner."""
 _CONTACT_INTERVAL_SECONDS = 1.0
 """While the table catches up with the log, so that the rings do not overflow."""
 _ONLINE_SECONDS = 5400
@@ -78,6 +82,11 @@ class _Checkpoint(msgspec.Struct):
     expired_leases: ExpiredLeases
 
 
+def _log_checkpoint_failure(future: Future[None]) -> None:
+    if error := future.exception():
+        logger.warning("cannot save the device table: %s", error)
+
+
 class DeviceTable:
     """One thread changes it. Any thread may call `open_view`."""
 
@@ -104,7 +113,9 @@ class DeviceTable:
         """By peer: the first page of the current pass, and the cursor of the next page."""
         self._idle_indexes: dict[str, int] = {}
         self._checkpoint_path = directory / "table"
-        self._checkpoint_time = time.monotonic()
+        self._checkpoint_writer = checkpoints.CheckpointWriter(self._checkpoint_path)
+        self._checkpoint_time, self._replay_seconds = time.monotonic(), 0.0
+        self._decoder = EnrolmentDecoder()
         self._load_checkpoint()
         if saved_table.has_saved_table(directory):
             self._import_saved_table()
@@ -141,27 +152,36 @@ class DeviceTable:
         self.save_checkpoint()
         saved_table.delete_saved_table(self._directory)
 
+    def _start_checkpoint(self) -> Future[None]:
+        checkpoint = _Checkpoint(
+            self._creation_time,
+            self.permissions.log,
+            self._coverage,
+            self._ring_cursors,
+            self._expired_leases,
+        )
+        groups = {"permissions": self.permissions.columns, "records": self.records.columns}
+        self._checkpoint_time, self._replay_seconds = time.monotonic(), 0.0
+        return self._checkpoint_writer.start_checkpoint(msgspec.msgpack.encode(checkpoint), groups)
+
     def save_checkpoint(self) -> None:
         """After an entry that failed halfway, the previous checkpoint stays."""
         if not self._is_applying_entry:
-            checkpoint = _Checkpoint(
-                self._creation_time,
-                self.permissions.log,
-                self._coverage,
-                self._ring_cursors,
-                self._expired_leases,
-            )
-            groups = {"permissions": self.permissions.columns, "records": self.records.columns}
-            checkpoints.save_checkpoint(self._checkpoint_path, msgspec.msgpack.encode(checkpoint), groups)
+            self._start_checkpoint().result()
 
     def save_due_checkpoint(self) -> None:
-        """A failure only makes the next start replay more, so the table keeps serving."""
-        if time.monotonic() >= self._checkpoint_time + _CHECKPOINT_INTERVAL_SECONDS:
-            try:
-                self.save_checkpoint()
-            except OSError as error:
-                logger.warning("cannot save the device table: %s", error)
-            self._checkpoint_time = time.monotonic()
+        """Save it in the background. A failure only makes the next start replay more."""
+        has_long_replay = self._replay_seconds > _MAX_REPLAY_SECONDS
+        interval_seconds = _CHECKPOINT_INTERVAL_SECONDS / (4 if has_long_replay else 1)
+        if time.monotonic() >= self._checkpoint_time + interval_seconds and not (
+            self._is_applying_entry or self._checkpoint_writer.is_writing
+        ):
+            self._start_checkpoint().add_done_callback(_log_checkpoint_failure)
+
+    def close(self) -> None:
+        """Call it before another table opens the directory."""
+        self._decoder.close()
+        self._checkpoint_writer.wait_for_checkpoint()
 
     def set_membership(self, membership: Membership) -> None:
         """Call it before the table follows the log beyond that record."""
@@ -180,15 +200,17 @@ class DeviceTable:
         return [Gap(max(first, first_index), end) for first, end in gaps if end > first_index]
 
     def follow_log(self, archive: Archive, is_cancelled: threading.Event | None = None) -> None:
-        contact_time = time.monotonic()
-        for entry in self.permissions.iterate_new_entries(archive):
+        contact_time = entry_time = time.monotonic()
+        for entry in self.permissions.iterate_new_entries(archive, self._decoder):
             if is_cancelled and is_cancelled.is_set():
                 return
             self._apply_entry(archive, entry)
+            self._replay_seconds += time.monotonic() - entry_time
             if time.monotonic() >= contact_time + _CONTACT_INTERVAL_SECONDS:
                 self.merge_contacts()
                 self.save_due_checkpoint()
                 contact_time = time.monotonic()
+            entry_time = time.monotonic()
         self.permissions.log.apply_expired_leases(self._expired_leases)
 
     def _apply_entry(self, archive: Archive, entry: Entry) -> None:
@@ -209,11 +231,15 @@ class DeviceTable:
         A stop is omitted while it lasts, so that `released_index` shows whether that stop ended a lease.
         """
         columns, records = self.permissions.columns, self.records.columns
-        for rows in iterate_chunks(1, self.permissions.log.device_count + 1):
+
+        def find_new_stops(rows: slice) -> tuple[Column, Column]:
             indexes = find_released_indexes(self.permissions, records, rows)
             is_past = (indexes < columns["start_index"][rows]) | (columns["step_key"][rows] > 0)
             offsets = np.flatnonzero(is_past & (indexes > records["released_index"][rows]))
-            self.records.raise_values("released_index", rows.start + offsets, indexes[offsets])
+            return rows.start + offsets, indexes[offsets]
+
+        for rows, indexes in map_chunks(find_new_stops, 1, self.permissions.log.device_count + 1):
+            self.records.raise_values("released_index", rows, indexes)
 
     def merge_contacts(self) -> None:
         for worker_index, ring in enumerate(self._rings):
