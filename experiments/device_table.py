@@ -17,6 +17,7 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+import psutil
 
 from fleetgrad.config.replica import ClusterLayout, load_replica_config
 from fleetgrad.config.scenario import JobConfig
@@ -56,10 +57,15 @@ def enrol_devices(path: Path, device_count: int, kind: str) -> None:
     archive.close()
 
 
+def measure_cpu_seconds() -> float:
+    processes = [psutil.Process(), *psutil.Process().children()]
+    return sum(sum(process.cpu_times()[:4]) for process in processes)
+
+
 def measure_call(name: str, call: Callable[[], object]) -> object:
-    start_time, start_cpu_seconds = time.monotonic(), sum(os.times()[:4])
+    start_time, start_cpu_seconds = time.monotonic(), measure_cpu_seconds()
     result = call()
-    seconds, cpu_seconds = time.monotonic() - start_time, sum(os.times()[:4]) - start_cpu_seconds
+    seconds, cpu_seconds = time.monotonic() - start_time, measure_cpu_seconds() - start_cpu_seconds
     print(
         json.dumps({"name": name, "seconds": round(seconds, 2), "cpu_seconds": round(cpu_seconds, 2)}),
         flush=True,
@@ -90,7 +96,8 @@ def main(directory: Path, device_count: int, kind: str = "") -> None:
     layout = ClusterLayout(directory / "cluster")
     if is_new := not layout.directory.exists():
         create_cluster(layout.directory, JobConfig(), plan_addresses())
-    path = load_replica_config(layout.get_replica_config_path("replica-0")).initial_archive_path
+    config = load_replica_config(layout.get_replica_config_path("replica-0"))
+    path = config.archive_path if config.archive_path.exists() else config.initial_archive_path
     if is_new:
         enrol_devices(path, device_count, kind)
     shutil.rmtree(directory / "devices", ignore_errors=True)
@@ -112,7 +119,9 @@ def main(directory: Path, device_count: int, kind: str = "") -> None:
         ("set 0", Rollout(key, 0.0)),
     ):
         index += 1
-        measure_call(name, partial(table._apply_entry, archive, Entry(index, b"", b"", 0, rollout)))
+        measure_call(
+            name, partial(table._apply_entry, archive, Entry(index, b"", os.urandom(16), 0, rollout))
+        )
         merge_reports(table, index)
         digest.update(repr(measure_call("count", partial(count_devices, table, archive))).encode())
     measure_call("checkpoint after the commands", table.save_checkpoint)

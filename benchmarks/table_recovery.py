@@ -1,0 +1,131 @@
+"""Time the counts, label queries and stops of a live cluster while its device tables recover.
+
+    python -m benchmarks.table_recovery DIRECTORY [READER_COUNT]
+
+DIRECTORY is that of `experiments.device_table`. Two of the three replicas run. They start without tables, as
+after a restore. Then both are killed, and then one loses its table, as in a rejoin.
+"""
+
+import contextlib
+import json
+import shutil
+import sys
+import threading
+import time
+import urllib.request
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from benchmarks.administration import measure_call, run_command
+from experiments.device_table import merge_reports
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.coordinator.entries import RolloutEntry
+from fleetgrad.deployment.local import LocalCluster
+from fleetgrad.errors import FleetgradError
+from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.devices.table import DeviceTable
+from fleetgrad.storage.archive import Archive
+
+STOP_COUNT = 4
+
+
+def wait_for_counts(client: AdminClient, name: str, start_time: float) -> None:
+    summary = client.summarize_rollout()
+    seconds = round(time.monotonic() - start_time, 2)
+    counts = {"device_count": summary.device_count, "activity_counts": summary.activity_counts}
+    print(json.dumps({"name": name, "seconds": seconds} | counts), flush=True)
+
+
+def measure_stops(cluster: LocalCluster, name: str) -> None:
+    """Each commit is timed from the start of its command."""
+
+    def run_stop(index: int) -> float:
+        run_command(cluster.layout.directory, f"rollout set 0 --label region={49 - index} --label model=3")
+        return round(time.time() - start_time, 2)
+
+    start_time = time.time()
+    with ThreadPoolExecutor(STOP_COUNT) as executor:
+        exit_seconds = sorted(executor.map(run_stop, range(STOP_COUNT)))
+    with contextlib.closing(Archive(cluster.configs[cluster.names[0]].archive_path, True)) as archive:
+        times = [entry.unix_time - start_time for entry in archive.iterate_admin_entries(RolloutEntry)]
+    commit_seconds = sorted(round(seconds, 2) for seconds in times if seconds > 0)
+    print(
+        json.dumps({"name": name, "commit_seconds": commit_seconds, "exit_seconds": exit_seconds}), flush=True
+    )
+
+
+def read_until_stopped(directory: Path, is_stopped: threading.Event) -> None:
+    client = AdminClient(directory)
+    while not is_stopped.is_set():
+        with contextlib.suppress(FleetgradError):
+            list(client.iterate_label_spellings({"region": "none"}))
+            client.summarize_rollout(0)
+
+
+def add_reports(config: ReplicaConfig) -> None:
+    worker_counts = {replica.name: len(replica.gateway_ports) for replica in config.replicas}
+    table = DeviceTable(config.devices_path, config.cluster_id, config.name, worker_counts)
+    merge_reports(table, table.permissions.log.head_index)
+    table.save_checkpoint()
+
+
+def measure_recovery(cluster: LocalCluster, reader_count: int) -> None:
+    directory, names = cluster.layout.directory, cluster.names[:2]
+    config, client = cluster.configs[names[0]], AdminClient(directory, timeout_seconds=900)
+
+    def start_replicas(name: str, *started_names: str) -> float:
+        start_time = time.monotonic()
+        for started_name in started_names:
+            cluster.start_replica(started_name)
+        measure_call(f"{name}: ready", partial(cluster.wait_until_ready, timeout_seconds=900))
+        return start_time
+
+    for name in names:
+        shutil.rmtree(cluster.configs[name].devices_path, ignore_errors=True)
+    start_time, is_stopped = start_replicas("restore", *names), threading.Event()
+    with ThreadPoolExecutor(reader_count + 1) as executor:
+        for _ in range(reader_count):
+            executor.submit(read_until_stopped, directory, is_stopped)
+        measure_stops(cluster, "restore: stops")
+        is_stopped.set()
+    wait_for_counts(client, "restore: counts", start_time)
+
+    wait_for_counts(AdminClient(directory, 900, names[1]), "restore: second replica's counts", start_time)
+    cluster.stop_replicas(*names)
+    add_reports(config)
+    start_replicas("restart", *names)
+    scrape = urllib.request.Request(
+        f"http://{config.address.host}:{config.address.metrics_port}/metrics",
+        headers={"Authorization": f"Bearer {client.get_server_key().metrics_token}"},
+    )
+    time.sleep(70)  # both tables get a checkpoint with the reports
+    for command in ("rollout set 0.5", "rollout set 1 --label region=7", "rollout set 0"):
+        for line in (command, "rollout show", "agents suspects", "agents list --label region=none"):
+            measure_call(line, partial(run_command, directory, line))
+        run_command(directory, command)
+        measure_call("scrape", lambda: urllib.request.urlopen(scrape).read())
+
+    cluster.kill_replicas(*names)
+    wait_for_counts(client, "crash: counts", start_replicas("crash", *names))
+    measure_stops(cluster, "crash: stops")
+
+    cluster.kill_replicas(names[0])
+    shutil.rmtree(config.devices_path)
+    start_time = start_replicas("rejoin", names[0])
+    wait_for_counts(AdminClient(directory, 900, names[0]), "rejoin: counts", start_time)
+
+
+def main(directory: Path, reader_count: int = 0) -> None:
+    cluster = LocalCluster(directory / "cluster")
+    first_path, second_path = (cluster.configs[name].archive_path for name in cluster.names[:2])
+    if second_path.stat().st_size < first_path.stat().st_size // 2:
+        shutil.copyfile(first_path, second_path)
+    try:
+        measure_recovery(cluster, reader_count)
+    finally:
+        cluster.__exit__()
+
+
+if __name__ == "__main__":
+    main(Path(sys.argv[1]), *map(int, sys.argv[2:]))
