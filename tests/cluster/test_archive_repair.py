@@ -1,5 +1,6 @@
 """An archive is set aside whenever a peer's verified copy can replace it, and never otherwise."""
 
+import asyncio
 import contextlib
 import os
 import signal
@@ -10,6 +11,8 @@ import pytest
 
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.server.admin_client import AdminClient
+from fleetgrad.server.archiver.client import ArchiverClient
+from fleetgrad.server.connections import create_session
 from fleetgrad.storage.archive import Archive
 from tests.cluster.harness import overwrite_bytes, wait_until
 from tests.server.harness import JOB
@@ -109,3 +112,20 @@ def test_leader_that_loses_its_write_ahead_log_follows_the_log_again(tmp_path, s
         round_index = admin.get_status().round_index + 5
         wait_until(lambda: admin.get_status().round_index > round_index)
         assert AdminClient(cluster.layout.directory, 90, leader).get_status().round_index > round_index
+
+
+async def fetch_uploaded_index(config):
+    async with create_session(config) as session:
+        client = ArchiverClient(session, config.address.format_url(config.address.archiver_port))
+        return (status := await client.fetch_upload_status()) and status.stored_index
+
+
+def test_damaged_entry_that_no_process_reads_again_is_repaired(cluster):
+    cluster.commit_entries(30)
+    cluster.assert_recovered()
+    # The uploader reads each entry once, which would reveal the damage.
+    wait_until(lambda: asyncio.run(fetch_uploaded_index(cluster.configs[B])) == len(cluster.committed))
+    change_archive(cluster, B, "UPDATE entries SET data = substr(data, 1, 60) WHERE entry_index = 20")
+    wait_until(lambda: list_repaired_names(cluster))
+    cluster.assert_recovered()
+    assert list_repaired_names(cluster) == [B]

@@ -26,7 +26,7 @@ from fleetgrad.server.archiver.retention import complete_repository, prune_archi
 from fleetgrad.server.archiver.service import Archiver, BlockedArchiveError, OutdatedArchiveError
 from fleetgrad.server.archiver.sources import find_source_peers
 from fleetgrad.server.archiver.upload import UploadService
-from fleetgrad.server.archiver.verification import is_large_archive, verify_archive
+from fleetgrad.server.archiver.verification import is_large_archive, scrub_entries, verify_archive
 from fleetgrad.server.connections import create_session, serve_internal_routes
 from fleetgrad.server.files import sync_path
 from fleetgrad.server.heartbeat import Heartbeat, send_heartbeats
@@ -37,6 +37,7 @@ from fleetgrad.storage.archive_schema import lacks_checksums
 
 _LARGE_ARCHIVE_DELAY_SECONDS = 30.0
 _VERIFICATION_INTERVAL_SECONDS = 86_400.0
+_SCRUB_INTERVAL_SECONDS = 10.0
 _REPORT_POLL_SECONDS = 0.25
 _PEER_WAIT_SECONDS = 5.0
 """For how long a damaged archive stays out of use while no peer has an intact one. They may be starting."""
@@ -52,20 +53,45 @@ def _get_config_path() -> Path:
     return Path(create_argument_parser(__doc__).parse_args().config)
 
 
+class _Scrubber:
+    """Reads the entries in a cycle, so that damage to one is found long before the daily verification."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._next_index = 0
+        self._due_time = time.monotonic() + _SCRUB_INTERVAL_SECONDS
+
+    async def find_damage(self) -> bool:
+        """Run one step if it is due."""
+        if time.monotonic() < self._due_time:
+            return False
+        try:
+            self._next_index = await asyncio.to_thread(scrub_entries, self._path, self._next_index)
+        except DamagedArchiveError as error:
+            logger.warning("the scrub failed, so the archive is verified: %s", error)
+            return True
+        except sqlite3.OperationalError as error:
+            logger.warning("cannot scrub the archive from index=%d: %s", self._next_index, error)
+        finally:
+            self._due_time = time.monotonic() + _SCRUB_INTERVAL_SECONDS
+        return False
+
+
 async def _verify_periodically(
     path: Path, first_delay_seconds: float, blocks_copy: threading.Event
 ) -> NoReturn:
-    """Also verify when a reader reports damage.
+    """Also verify when a reader or the scrub reports damage.
 
     The report alone does not discard the archive: a defect in the readers would discard every copy.
     """
     report_path, due_time = get_damage_report_path(path), time.monotonic() + first_delay_seconds
+    scrubber = _Scrubber(path)
     while True:
         await asyncio.sleep(_REPORT_POLL_SECONDS)
         if is_reported := report_path.exists():
             logger.warning("a reader found a damaged row; verifying the archive")
             report_path.unlink()
-        elif time.monotonic() < due_time:
+        elif not (is_reported := await scrubber.find_damage()) and time.monotonic() < due_time:
             continue
         blocks_copy.clear()
         try:

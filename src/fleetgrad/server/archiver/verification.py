@@ -1,4 +1,4 @@
-"""Verifying a whole archive. Reads verify only the rows that they use."""
+"""Verifying a whole archive, at once or in steps. Reads verify only the rows that they use."""
 
 import contextlib
 import threading
@@ -15,6 +15,9 @@ from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damag
 
 _LARGE_ARCHIVE_BYTES = 30_000_000
 _INSTRUCTIONS_PER_CANCELLATION_CHECK = 10_000
+_SCRUB_STEP_BYTES = 4 << 20
+_SCRUB_STEP_ENTRY_COUNT = 1024
+_SCRUB_BATCH_ENTRY_COUNT = 4
 
 
 def is_large_archive(path: Path) -> bool:
@@ -52,6 +55,26 @@ def verify_archive(path: Path, is_complete: bool = True, is_cancelled: threading
         archive.refresh_state()
         if damage := _find_damage(archive, is_complete):
             raise DamagedArchiveError(f"the archive {path} is damaged: {damage}")
+
+
+def scrub_entries(path: Path, first_index: int) -> int:
+    """Check a bounded part of the hash chain from `first_index` on. Raises `DamagedArchiveError`.
+
+    Each process reads an entry about once and then uses its caches, so no request may ever read it again.
+
+    Returns:
+        The `first_index` of the next step, which is 0 after the head.
+    """
+    with detect_damage(), contextlib.closing(Archive(path, read_only=True)) as archive:
+        archive.connection.execute("BEGIN")
+        archive.refresh_state()
+        index = max(first_index, archive.first_index)
+        end_index, byte_count = index + _SCRUB_STEP_ENTRY_COUNT, 0
+        while entries := archive.read_entries(index, _SCRUB_BATCH_ENTRY_COUNT):
+            index, byte_count = index + len(entries), byte_count + sum(map(len, entries))
+            if index >= end_index or byte_count >= _SCRUB_STEP_BYTES:
+                break
+        return index if index <= archive.head_index else 0
 
 
 def remove_database(path: Path) -> None:
