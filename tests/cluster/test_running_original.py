@@ -1,6 +1,7 @@
 """A restore is refused while its original runs, whichever file shows where that is."""
 
 import asyncio
+import shutil
 
 import msgspec
 import pytest
@@ -36,11 +37,11 @@ def test_restore_is_refused_until_the_original_stops(tmp_path, evidence):
                 begin_rotation(ClusterLayout(directory))
                 finish_rotation(ClusterLayout(directory), [replica.name for replica in config.replicas])
 
-        def restore_survivor(kind=RestoreKind.COPY):
+        def restore_survivor(kind=RestoreKind.COPY, name="restored"):
             addresses = plan_addresses(base_port=old_port if evidence == "hosts" else new_port)
             return restore_backup(
                 survivor,
-                RestoreRequest(tmp_path / "restored", kind, addresses=tuple(addresses)),
+                RestoreRequest(tmp_path / name, kind, addresses=tuple(addresses)),
                 receipts_directories=[directory / "administrator"] if evidence == "receipts" else [],
             )
 
@@ -51,4 +52,8 @@ def test_restore_is_refused_until_the_original_stops(tmp_path, evidence):
 
         with pytest.raises(InputError, match="replica-1 of the backup's cluster still runs"):
             asyncio.run(restore_while_serving())
-        assert restore_survivor(RestoreKind.TAKEOVER).backup_version == 0
+        takeover = restore_survivor(RestoreKind.TAKEOVER, "taken-over")
+        assert takeover.backup_version == 0
+        shutil.rmtree(takeover.repository)  # only a fork checks that the original has stopped
+        fork = restore_survivor()
+        assert (fork.kind, fork.backup_version) == (RestoreKind.COPY, 0)
