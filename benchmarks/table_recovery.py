@@ -1,9 +1,9 @@
 """Time the counts, label queries and stops of a live cluster while its device tables recover.
 
-    python -m benchmarks.table_recovery DIRECTORY [READER_COUNT]
+    python -m benchmarks.table_recovery DIRECTORY [READER_COUNT [REPLICA_COUNT]]
 
-DIRECTORY is that of `experiments.device_table`. Two of the three replicas run. They start without tables, as
-after a restore. Then both are killed, and then one loses its table, as in a rejoin.
+DIRECTORY is that of `experiments.device_table`. The replicas start without tables, as after a restore. Then
+all are killed, and then one loses its table, as in a rejoin. From the second run on, REPLICA_COUNT can be 2.
 """
 
 import contextlib
@@ -70,8 +70,8 @@ def add_reports(config: ReplicaConfig) -> None:
     table.save_checkpoint()
 
 
-def measure_recovery(cluster: LocalCluster, reader_count: int) -> None:
-    directory, names = cluster.layout.directory, cluster.names[:2]
+def measure_recovery(cluster: LocalCluster, names: list[str], reader_count: int) -> None:
+    directory = cluster.layout.directory
     config, client = cluster.configs[names[0]], AdminClient(directory, timeout_seconds=900)
 
     def start_replicas(name: str, *started_names: str) -> float:
@@ -99,7 +99,7 @@ def measure_recovery(cluster: LocalCluster, reader_count: int) -> None:
         f"http://{config.address.host}:{config.address.metrics_port}/metrics",
         headers={"Authorization": f"Bearer {client.get_server_key().metrics_token}"},
     )
-    time.sleep(70)  # both tables get a checkpoint with the reports
+    time.sleep(70)  # each table gets a checkpoint with the reports
     for command in ("rollout set 0.5", "rollout set 1 --label region=7", "rollout set 0"):
         for line in (command, "rollout show", "agents suspects", "agents list --label region=none"):
             measure_call(line, partial(run_command, directory, line))
@@ -116,13 +116,15 @@ def measure_recovery(cluster: LocalCluster, reader_count: int) -> None:
     wait_for_counts(AdminClient(directory, 900, names[0]), "rejoin: counts", start_time)
 
 
-def main(directory: Path, reader_count: int = 0) -> None:
+def main(directory: Path, reader_count: int = 0, replica_count: int = 3) -> None:
     cluster = LocalCluster(directory / "cluster")
-    first_path, second_path = (cluster.configs[name].archive_path for name in cluster.names[:2])
-    if second_path.stat().st_size < first_path.stat().st_size // 2:
-        shutil.copyfile(first_path, second_path)
+    names = cluster.names[:replica_count]
+    first_path, *other_paths = (cluster.configs[name].archive_path for name in names)
+    for path in other_paths:
+        if path.stat().st_size < first_path.stat().st_size // 2:
+            shutil.copyfile(first_path, path)
     try:
-        measure_recovery(cluster, reader_count)
+        measure_recovery(cluster, names, reader_count)
     finally:
         cluster.__exit__()
 

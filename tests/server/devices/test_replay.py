@@ -29,7 +29,9 @@ from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.devices import checkpoints, columns, contact_ring, permissions, shares, table
 from fleetgrad.server.devices.leases import classify_devices
 from fleetgrad.server.devices.permissions import EXPIRY_SECONDS, LogSummary, Permissions
+from fleetgrad.server.devices.records import RECORD
 from fleetgrad.server.devices.saved_table import SavedCheckpoint
+from fleetgrad.server.devices.table import PageCursor
 from tests.coordinator.harness import Client
 from tests.server.devices.harness import Cluster
 
@@ -167,6 +169,25 @@ def test_table_equals_a_replay_through_crashes_and_damage(tmp_path, monkeypatch,
             counting.synchronize_table([serving])
             serving.synchronize_table([counting])
             assert counting.summarize_rollout() == serving.summarize_rollout()
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_complete_pass_has_every_record_whichever_table_crashes(tmp_path, monkeypatch, seed):
+    monkeypatch.setattr(contact_ring, "RECORD_COUNT", 4)  # a crash then loses records
+    monkeypatch.setattr(columns, "CHUNK_ROW_COUNT", 1024)
+    model = Model(tmp_path, seed)
+    replicas = [model.cluster.serving, model.cluster.counting]
+    for _ in range(60):
+        model.commit_entries()
+        model.poll_devices()
+        replica, peer = model.rng.sample(replicas, 2)
+        replica.update_table()
+        model.rng.choice([replica.table.save_checkpoint, replica.open_table, replica.update_table])()
+        if model.rng.random() < 0.5:
+            replica.synchronize_table([peer])
+            own, other = (r.table.records.columns for r in (replica, peer))
+            for name in ("grant_index", "acknowledged_index", "released_index", "report_index"):
+                assert (own[name] >= other[name]).all()
 
 
 def count_applied_entries(monkeypatch):
@@ -309,6 +330,37 @@ def test_cursor_of_an_earlier_table_skips_no_record(cluster, page_count):
     cluster.set_rollout(0.0)
     assert cluster.count_devices()[0] >= 2
     assert cluster.count_devices() == (2, 0)
+
+
+@pytest.mark.parametrize("restarted_names", [["serving"], ["counting"], ["serving", "counting"] * 2])
+def test_pass_after_a_crash_has_only_the_records_after_the_checkpoints(cluster, restarted_names):
+    serving, counting = cluster.serving, cluster.counting
+    cluster.set_rollout(1.0)
+    for index in range(2):
+        cluster.fetch_policy(index)
+        counting.synchronize_table([serving])
+        for replica in (serving, counting) if index == 0 else ():
+            replica.table.save_checkpoint()
+    for name in restarted_names:
+        getattr(cluster, name).open_table()
+        getattr(cluster, name).table.save_checkpoint()
+    cluster.fetch_policy(2)  # its change has a number that `counting` has seen
+    serving.update_table()
+    cursor, indexes = counting.cursors[serving.name], []
+    while not indexes or cursor.first_row:
+        cursor = counting.table.merge_page(serving.name, page := serving.table.read_page(cursor))
+        indexes += np.frombuffer(page.records, RECORD)["agent_index"].tolist()
+    assert indexes == [2, 3]
+    assert cursor == counting.table.get_cursor(serving.name) != PageCursor()
+
+
+def test_page_that_waits_for_the_table_does_not_postpone_a_report(cluster):
+    cluster.fetch_policy()
+    cluster.serving.update_table()
+    page = cluster.serving.table.read_page(PageCursor())
+    cluster.counting.table.merge_page(cluster.serving.name, replace(page, unix_time=5.0), 5.0)
+    times = [r.table.records.columns["report_time"][1] for r in (cluster.serving, cluster.counting)]
+    assert times[0] == times[1] > 0
 
 
 def save_as_release_0_8_0(replica):

@@ -32,3 +32,25 @@ def test_metrics_keep_the_last_summary_after_a_command(cluster, monkeypatch, is_
         assert census.get_recent_summary() is None
 
     asyncio.run(check_summaries())
+
+
+def test_scrape_of_a_large_fleet_starts_a_count_without_waiting_for_it(cluster, monkeypatch):
+    monkeypatch.setattr(rollout_census, "_MAX_AWAITED_DEVICE_COUNT", 2)
+    monkeypatch.setattr(rollout_census, "_TIMEOUT_SECONDS", 60)
+
+    class Devices:
+        async def run_query(self, query):
+            await asyncio.sleep(0.01)
+            cluster.counting.update_table()
+            return cluster.counting.run_query(lambda view: query(cluster.coordinator.archive, view))
+
+    async def check_summaries():
+        census = rollout_census.RolloutCensus(Devices())
+        assert (await census.summarize_rollout(cluster.coordinator.state, is_scrape=True)).acting_count == 0
+        cluster.set_rollout(1.0)
+        assert await census.summarize_rollout(cluster.coordinator.state, is_scrape=True) is None
+        assert census.get_recent_summary().acting_count == 0
+        await census._task
+        assert census.get_recent_summary().acting_count == 3
+
+    asyncio.run(check_summaries())

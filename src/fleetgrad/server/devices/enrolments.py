@@ -102,6 +102,7 @@ def convert_enrolment(archive: Archive, body: Enrolment, rollout_key: bytes | No
 
 def _start_child(parent_pid: int) -> None:
     create_parent_death_hook(parent_pid)()
+    os.nice(5)  # a stop and the gateways come first
     gc.freeze()  # each collection would scan the imported modules
 
 

@@ -3,8 +3,6 @@
 Invariant: a merge is idempotent, commutative and associative, so rows may be lost, repeated and reordered.
 """
 
-from functools import reduce
-
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, IntArray
@@ -64,29 +62,15 @@ def convert_contacts(contacts: Column, version_indexes: IntArray, unix_time: flo
 
 
 class Records:
-    def __init__(self) -> None:
-        self.columns = Columns(_MAXIMUM_DTYPES | _REPORT_DTYPES)
-        self._changes = Columns({"change_number": "<u4"})
-        self.change_number = 1
-        """Rises with each merge that changes a row. `_changes` has the last one for each row, or 0."""
-
-    def reserve_rows(self, row_count: int) -> None:
-        self._changes.reserve_rows(row_count)
-        self.columns.reserve_rows(row_count)
-
-    def mark_loaded_rows(self) -> None:
-        """Call it after a checkpoint has filled `columns`."""
-        self.reserve_rows(self.columns.row_count)
-        for rows in iterate_chunks(0, self.columns.row_count):
-            values = reduce(
-                np.bitwise_or, (self.columns[n][rows] for n in (*_MAXIMUM_DTYPES, "report_index"))
-            )
-            self._changes.set_values("change_number", rows, values > 0)
+    def __init__(self, change_number: int = 1) -> None:
+        self.columns = Columns(_MAXIMUM_DTYPES | _REPORT_DTYPES | {"change_number": "<u8"})
+        self.change_number = change_number
+        """Rises with each merge that changes a row. Its column has the last one for each row, or 0."""
 
     def _mark_rows(self, rows: IntArray) -> None:
         if len(rows):
             self.change_number += 1
-            self._changes.set_values("change_number", rows, self.change_number)
+            self.columns.set_values("change_number", rows, self.change_number)
 
     def raise_values(self, name: str, rows: IntArray, values: Column) -> None:
         if len(indexes := np.flatnonzero(values > self.columns[name][rows])):
@@ -102,7 +86,7 @@ class Records:
 
     def merge_records(self, records: Column) -> None:
         rows = records["agent_index"].astype(np.intp)
-        self.reserve_rows(int(rows.max(initial=0)) + 1)
+        self.columns.reserve_rows(int(rows.max(initial=0)) + 1)
         for name in _MAXIMUM_DTYPES:
             self.raise_values(name, rows, records[name])
         indexes = np.flatnonzero(self._is_newer_report(records, rows))
@@ -125,7 +109,7 @@ class Records:
                 next_row = chunk.start
                 break
             row_lists.append(
-                chunk.start + np.flatnonzero(self._changes["change_number"][chunk] > after_number)
+                chunk.start + np.flatnonzero(self.columns["change_number"][chunk] > after_number)
             )
             min_count -= len(row_lists[-1])
         rows = np.concatenate(row_lists)

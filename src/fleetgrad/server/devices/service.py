@@ -6,7 +6,6 @@ import logging
 import math
 import threading
 import time
-from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -40,6 +39,8 @@ _PEER_WAIT_SECONDS = 0.8
 """A query counts without a peer whose pass has run for this long."""
 _WORKER_WAIT_SECONDS, _WORKER_POLL_SECONDS = 0.6, 0.01
 _LOG_TIMEOUT_SECONDS, _LABEL_TIMEOUT_SECONDS = 5.0, 0.3
+_MAX_BRIEF_OPERATION_SECONDS = 2.0
+"""A longer one is a rebuild, for which the pages of a search do not each wait."""
 
 Result = TypeVar("Result")
 
@@ -95,9 +96,10 @@ class DeviceService:
         self._failure = ""
         self._query_lock = asyncio.Lock()
         """Queries that wait for the table must not occupy the threads that plan a stop."""
-        self._cursors = defaultdict[str, PageCursor](PageCursor)
         self._pollers = {config.name: _Poller(self._wait_for_own_workers)}
         self._change_index = 0
+        self._operation_time = math.inf
+        """When the table's thread began its current operation."""
 
     def _open_table(self) -> DeviceTable:
         config = self._config
@@ -113,6 +115,7 @@ class DeviceService:
         """After a failure, the table opens again as after a crash. The process must keep committing stops."""
 
         def run_operation() -> Result:
+            self._operation_time = time.monotonic()
             try:
                 self._table = self._table or self._open_table()
                 return operation(self._table)
@@ -123,6 +126,8 @@ class DeviceService:
                     self._table.close()
                 self._table, self._failure = None, failure
                 raise UnavailableError(failure) from error
+            finally:
+                self._operation_time = math.inf
 
         return await asyncio.wrap_future(self._executor.submit(run_operation))
 
@@ -158,19 +163,20 @@ class DeviceService:
         report = await self._fetch_report(peer)
         return report is not None and report.is_storage_only
 
-    async def _copy_page(self, peer: ReplicaEndpoints) -> Page | None:
-        query = urlencode(
-            msgspec.structs.asdict(self._cursors[peer.name]) | {"min_index": self._change_index}
-        )
+    async def _copy_page(self, peer: ReplicaEndpoints) -> PageCursor | None:
+        """Return the next cursor, or None if the peer does not answer."""
+        cursor = await self._use_table(lambda table: table.get_cursor(peer.name))
+        query = urlencode(msgspec.structs.asdict(cursor) | {"min_index": self._change_index})
         url = f"{peer.format_url(peer.admin_port)}{PAGES_PATH}?{query}"
-        if page := await fetch_document(self._session, url, Page, _PAGE_TIMEOUT_SECONDS):
-            self._cursors[peer.name] = await self._use_table(lambda table: table.merge_page(peer.name, page))
-        return page
+        if not (page := await fetch_document(self._session, url, Page, _PAGE_TIMEOUT_SECONDS)):
+            return None
+        receipt_time = time.time()
+        return await self._use_table(lambda table: table.merge_page(peer.name, page, receipt_time))
 
     async def _copy_pages(self, peer: ReplicaEndpoints) -> None:
-        while (page := await self._copy_page(peer)) and self._cursors[peer.name].first_row:
+        while (cursor := await self._copy_page(peer)) and cursor.first_row:
             pass
-        if page is None and await self._is_storage_only(peer):
+        if cursor is None and await self._is_storage_only(peer):
             head_index = await self._log.confirm_head()
             if await self._is_storage_only(peer):
                 await self._record_idle_workers(peer.name, 0, head_index)
@@ -224,11 +230,11 @@ class DeviceService:
         self, search: Callable[[Permissions], Result], timeout_seconds: float = _LABEL_TIMEOUT_SECONDS
     ) -> Result:
         """Run `search` at the archive's head, or raise UnavailableError at once. It can precede a stop."""
-        try:
-            async with asyncio.timeout(timeout_seconds):
-                return await self._use_table(lambda table: search(self._update_table(table).permissions))
-        except TimeoutError:
-            raise UnavailableError("the device table is catching up with the log") from None
+        if time.monotonic() < self._operation_time + _MAX_BRIEF_OPERATION_SECONDS:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(timeout_seconds):
+                    return await self._use_table(lambda table: search(self._update_table(table).permissions))
+        raise UnavailableError("the device table is catching up with the log")
 
     async def run_query(
         self, query: Callable[[Archive, TableView], Result], waits_for_peers: bool = True

@@ -40,6 +40,7 @@ from fleetgrad.server.devices.records import RECORD, Records, convert_contacts
 from fleetgrad.storage.archive import Archive
 
 PAGE_RECORD_COUNT = 30_000
+_MAX_EARLIER_ID_COUNT = 8
 _CHECKPOINT_INTERVAL_SECONDS = 60.0
 _MAX_REPLAY_SECONDS = 2.0
 """Once the entries after the checkpoint have taken longer to apply, the next one is due sooner."""
@@ -55,7 +56,7 @@ logger = logging.getLogger(__name__)
 
 class PageCursor(msgspec.Struct, frozen=True):
     table_id: str = ""
-    """Change numbers are valid only while one process has the table open."""
+    """Each opening of a table has its own, because it repeats the change numbers after its checkpoint."""
     after_number: int = 0
     first_row: int = 0
 
@@ -71,7 +72,9 @@ class Page(msgspec.Struct, frozen=True):
     change_number: int
     coverage: Coverage
     expired_leases: ExpiredLeases = ExpiredLeases()
-    """Release 0.8.0 neither sends nor reads it."""
+    """Release 0.8.0 neither sends nor reads it, nor the next."""
+    replaced_cursor: PageCursor | None = None
+    """That of the request, if it was for an earlier opening of the table."""
 
 
 class _Checkpoint(msgspec.Struct):
@@ -80,6 +83,8 @@ class _Checkpoint(msgspec.Struct):
     coverage: Coverage
     ring_cursors: dict[int, dict[int, RunCursor]]
     expired_leases: ExpiredLeases
+    change_numbers: dict[str, int]
+    peer_cursors: dict[str, PageCursor]
 
 
 def _log_checkpoint_failure(future: Future[None]) -> None:
@@ -111,6 +116,8 @@ class DeviceTable:
         self._expired_leases = ExpiredLeases()
         self._passes: dict[str, tuple[Page | None, PageCursor]] = {}
         """By peer: the first page of the current pass, and the cursor of the next page."""
+        self._earlier_numbers: dict[str, int] = {}
+        """By the ID of an earlier opening: the last of its changes that this table has."""
         self._idle_indexes: dict[str, int] = {}
         self._checkpoint_path = directory / "table"
         self._checkpoint_writer = checkpoints.CheckpointWriter(self._checkpoint_path)
@@ -124,7 +131,7 @@ class DeviceTable:
         if (manifest := checkpoints.read_manifest(self._checkpoint_path)) is None:
             return
         checkpoint = msgspec.msgpack.decode(manifest.document, type=_Checkpoint)
-        permissions, records = Permissions(checkpoint.log), Records()
+        permissions, records = Permissions(checkpoint.log), Records(max(checkpoint.change_numbers.values()))
         self._expired_leases = checkpoint.expired_leases.merge_with(checkpoint.log.get_expired_leases())
         if checkpoints.load_columns(
             self._checkpoint_path, manifest.groups["permissions"], permissions.columns
@@ -133,12 +140,13 @@ class DeviceTable:
         else:
             logger.warning("the device table's saved permissions are damaged; rebuilding them from the log")
         if checkpoints.load_columns(self._checkpoint_path, manifest.groups["records"], records.columns):
-            records.mark_loaded_rows()
             self.records, self._creation_time = records, checkpoint.creation_time
             self._coverage, self._ring_cursors = checkpoint.coverage, checkpoint.ring_cursors
+            self._earlier_numbers = dict(list(checkpoint.change_numbers.items())[-_MAX_EARLIER_ID_COUNT:])
+            self._passes = {name: (None, cursor) for name, cursor in checkpoint.peer_cursors.items()}
         else:
             logger.warning("the device table's saved records are damaged; copying them from the peers")
-        self.records.reserve_rows(self.permissions.columns.row_count)
+        self.records.columns.reserve_rows(self.permissions.columns.row_count)
 
     def _import_saved_table(self) -> None:
         for records in saved_table.iterate_saved_records(self._directory):
@@ -159,6 +167,8 @@ class DeviceTable:
             self._coverage,
             self._ring_cursors,
             self._expired_leases,
+            self._earlier_numbers | {self._table_id: self.records.change_number},
+            {name: replace(cursor, first_row=0) for name, (_, cursor) in self._passes.items()},
         )
         groups = {"permissions": self.permissions.columns, "records": self.records.columns}
         self._checkpoint_time, self._replay_seconds = time.monotonic(), 0.0
@@ -220,7 +230,7 @@ class DeviceTable:
         with self._permissions_lock:
             self._is_applying_entry = True
             self.permissions.apply_entry(archive, entry)
-            self.records.reserve_rows(self.permissions.columns.row_count)
+            self.records.columns.reserve_rows(self.permissions.columns.row_count)
             self._is_applying_entry = False
         if is_command:
             self._record_released_stops()
@@ -278,9 +288,16 @@ class DeviceTable:
             and all(s.end_index < end_index for s in coverage[name])
         ]
 
+    def get_cursor(self, peer_name: str) -> PageCursor:
+        """Return the cursor for the peer's next page."""
+        return self._passes.get(peer_name, (None, PageCursor()))[1]
+
     def read_page(self, cursor: PageCursor) -> Page:
+        """A peer that has the changes of an earlier opening up to its checkpoint does not get them again."""
+        replaced_cursor = None
         if cursor.table_id != self._table_id:
-            cursor = PageCursor(self._table_id)
+            after_number = min(cursor.after_number, self._earlier_numbers.get(cursor.table_id, 0))
+            replaced_cursor, cursor = cursor, PageCursor(self._table_id, after_number)
         records, next_row = self.records.read_changed_records(
             cursor.after_number, cursor.first_row, PAGE_RECORD_COUNT
         )
@@ -293,20 +310,21 @@ class DeviceTable:
             self.records.change_number,
             self._coverage,
             self._expired_leases.merge_with(self.permissions.log.get_expired_leases()),
+            replaced_cursor,
         )
 
-    def merge_page(self, peer_name: str, page: Page) -> PageCursor:
+    def merge_page(self, peer_name: str, page: Page, receipt_time: float | None = None) -> PageCursor:
         """Return the cursor for the peer's next page. A complete pass has all rows as of its first page."""
         if page.cluster_id != self._cluster_id:  # a replica that a restore has not replaced yet
             return PageCursor()
         records: Column = np.frombuffer(page.records, RECORD).copy()
-        records["report_time"] += time.time() - page.unix_time  # the peer's clock may differ
+        records["report_time"] += (receipt_time or time.time()) - page.unix_time  # the clocks may differ
         self.records.merge_records(records)
         self._expired_leases = self._expired_leases.merge_with(page.expired_leases)
         self.permissions.log.apply_expired_leases(self._expired_leases)
         first_page, cursor = self._passes.get(peer_name, (None, PageCursor()))
-        if page.cursor not in (cursor, PageCursor(page.cursor.table_id)):
-            return PageCursor()  # it follows pages that this table has not merged
+        if page.cursor not in (cursor, PageCursor(page.cursor.table_id)) and page.replaced_cursor != cursor:
+            return cursor  # it follows pages that this table has not merged
         if first_page is None or page.cursor.first_row == 0:
             first_page = replace(page, records=b"")
         if page.next_row:

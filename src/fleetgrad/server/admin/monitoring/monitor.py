@@ -129,7 +129,9 @@ class Monitor:
         wait_seconds = ROW_WAIT_ROUNDS * get_round_wall_seconds(self._follower.state)
         return max(time.monotonic() - self._follower.clock.close_time - wait_seconds, 0.0)
 
-    async def _update_statistics(self) -> tuple[StatisticsSnapshot, RolloutSummary | None]:
+    async def _update_statistics(
+        self, is_scrape: bool = False
+    ) -> tuple[StatisticsSnapshot, RolloutSummary | None]:
         """A large fleet's label counts are those of the last summary, so no scrape reads every device."""
 
         async def update_rounds() -> StatisticsSnapshot:
@@ -140,7 +142,7 @@ class Monitor:
 
         label_counts = self._census.labels.device_counts
         statistics, rollout = await asyncio.gather(
-            update_rounds(), self._census.summarize_rollout(self._follower.state)
+            update_rounds(), self._census.summarize_rollout(self._follower.state, is_scrape)
         )
         if label_counts != self._census.labels.device_counts:
             statistics = await update_rounds()
@@ -186,7 +188,7 @@ class Monitor:
             asyncio.gather(self.collector.fetch_reports(), self.collector.repository.collect_status()),
             self.collector.fetch_workers(self._config.address),
             self.collector.fetch_leader_name(),
-            self._update_statistics(),
+            self._update_statistics(is_scrape=True),
             self._compute_commit_age_seconds(),
         )
         device_counts = await self._reader.run_query(count_devices)

@@ -21,6 +21,8 @@ from fleetgrad.storage.archive import Archive
 _TIMEOUT_SECONDS = 1.8
 _MAX_AGE_SECONDS = 90.0
 _DUTY_CYCLE = 0.1
+_MAX_AWAITED_DEVICE_COUNT = 2_000_000
+"""A scrape does not wait for the count of a larger fleet, while it has a recent one."""
 
 
 class RolloutCensus:
@@ -55,12 +57,16 @@ class RolloutCensus:
             self._admin_entry_count, self._start_time = admin_entry_count, start_time
         self._attempted_entry_count = admin_entry_count
 
-    async def summarize_rollout(self, state: State) -> RolloutSummary | None:
+    async def summarize_rollout(self, state: State, is_scrape: bool = False) -> RolloutSummary | None:
         """Return None if no such summary is ready in time."""
+        summary = self._summary if is_scrape and self.age_seconds < _MAX_AGE_SECONDS / 2 else None
+        timeout_seconds = (
+            0 if summary and summary.device_count > _MAX_AWAITED_DEVICE_COUNT else _TIMEOUT_SECONDS
+        )
         admin_entry_count = state.head_index - state.round_index
         is_due = time.monotonic() >= self._next_start_time
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_TIMEOUT_SECONDS):
+            async with asyncio.timeout(timeout_seconds):
                 while is_due or self._attempted_entry_count < admin_entry_count:
                     if self._task is None or self._task.done():
                         self._task = asyncio.create_task(self._update_summary(admin_entry_count))
