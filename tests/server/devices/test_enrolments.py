@@ -1,5 +1,6 @@
 """An enrolment gives the same columns in a child process, and whatever its devices' indexes are."""
 
+import multiprocessing.connection
 import os
 import random
 import signal
@@ -10,6 +11,7 @@ import pytest
 from fleetgrad.coordinator.entries import Device, Enrolment, Revocation, Rollout
 from fleetgrad.coordinator.rollout import compute_threshold, may_device_act
 from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.server import enrolment_pool
 from fleetgrad.server.devices import enrolments, permissions
 from fleetgrad.server.devices.labels import hash_label
 from fleetgrad.server.devices.table import DeviceTable
@@ -57,9 +59,9 @@ def local_conversions(monkeypatch):
 
 
 def enable_children(monkeypatch, min_entry_bytes=0):
-    monkeypatch.setattr(enrolments, "_MIN_BACKLOG_BYTES", 0)
-    monkeypatch.setattr(enrolments, "_MIN_ENTRY_BYTES", min_entry_bytes)
-    monkeypatch.setattr(enrolments, "count_threads", lambda: 2)
+    monkeypatch.setattr(enrolment_pool, "_MIN_BACKLOG_BYTES", 0)
+    monkeypatch.setattr(enrolment_pool, "_MIN_ENTRY_BYTES", min_entry_bytes)
+    monkeypatch.setattr(enrolment_pool, "count_threads", lambda: 2)
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -95,7 +97,7 @@ def test_killed_child_leaves_the_rest_to_the_table(tmp_path, monkeypatch, local_
     expected, apply_entry = build_table(tmp_path, archive), DeviceTable._apply_entry
 
     def kill_children(table, archive, entry):
-        for pid in table._decoder._executor._processes if entry.index == 3 else ():
+        for pid in table._pool._executor._processes if entry.index == 3 else ():
             os.kill(pid, signal.SIGKILL)
         apply_entry(table, archive, entry)
 
@@ -104,6 +106,16 @@ def test_killed_child_leaves_the_rest_to_the_table(tmp_path, monkeypatch, local_
     monkeypatch.setattr(DeviceTable, "_apply_entry", kill_children)
     assert build_table(tmp_path, archive) == expected
     assert local_conversions
+
+
+def test_idle_children_end_without_a_new_entry(tmp_path, monkeypatch):
+    archive, table = create_log(tmp_path / "archive", 2)[0], DeviceTable(tmp_path, "", "a", {"a": 0})
+    enable_children(monkeypatch)
+    table.follow_log(archive)
+    [child] = table._pool._executor._processes.values()
+    monkeypatch.setattr(enrolment_pool, "_IDLE_SECONDS", 0)
+    table.follow_log(archive)
+    assert multiprocessing.connection.wait([child.sentinel], 60)
 
 
 @pytest.mark.parametrize("change", ["agent_id = 7", "name = 'other'", "agent_index = 999"])

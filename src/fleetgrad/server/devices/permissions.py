@@ -3,6 +3,7 @@
 import bisect
 import math
 from collections.abc import Iterator
+from functools import partial
 from itertools import zip_longest
 
 import msgspec
@@ -27,6 +28,7 @@ from fleetgrad.coordinator.entries import (
     Rollout,
     RolloutEntry,
     Round,
+    decode_entry,
 )
 from fleetgrad.coordinator.ramps import apply_rollout_entry
 from fleetgrad.coordinator.stops import PermissionChange
@@ -35,11 +37,12 @@ from fleetgrad.server.devices.columns import Column, Columns, Rows, iterate_chun
 from fleetgrad.server.devices.commands import Command, StopSelection, infer_labels, record_command
 from fleetgrad.server.devices.enrolments import (
     EnrolledColumns,
-    EnrolmentDecoder,
     compute_thresholds,
     convert_enrolment,
+    convert_entry,
 )
 from fleetgrad.server.devices.shares import STEP_BITS, ShareMatcher
+from fleetgrad.server.enrolment_pool import EnrolmentPool
 from fleetgrad.storage.archive import Archive
 
 EXPIRY_SECONDS = LEASE_SECONDS * 1.001
@@ -213,16 +216,19 @@ class Permissions:
     def list_label_hashes(self, rows: Rows) -> list[Column]:
         return [self.columns[f"label_{index}"][rows] for index in range(self.log.label_column_count)]
 
-    def iterate_new_entries(self, archive: Archive, decoder: EnrolmentDecoder) -> Iterator[Entry]:
+    def iterate_new_entries(self, archive: Archive, pool: EnrolmentPool) -> Iterator[Entry]:
         """A skipped round can only delay an expiry, or an acknowledgement by version."""
         applied_index, head_index = self.log.head_index, archive.head_index
-        if head_index <= applied_index:
+        if not head_index:
             return
         next_index = max(applied_index + 1, head_index - _MAX_REPLAYED_ENTRY_COUNT, archive.first_index)
         if next_index > applied_index + 1:
             self.log.version = archive.entries.find_version_at(next_index - 1)
         records = archive.entries.admin_index.list_records(applied_index, archive.state)
-        for entry in decoder.iterate_entries(archive, records):
+        rollout = archive.state.rollout
+        convert = partial(convert_entry, rollout.key if rollout else None)
+        for record, converted_entry in pool.map_records(convert, archive, records):
+            entry = converted_entry or decode_entry(archive.entries.read_admin_entry(record))
             yield from archive.iterate_entries(next_index, entry.index - 1)
             yield entry
             next_index = max(next_index, entry.index + 1)

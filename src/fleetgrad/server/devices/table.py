@@ -33,10 +33,10 @@ from fleetgrad.server.devices.coverage import (
     merge_coverage,
     merge_gaps,
 )
-from fleetgrad.server.devices.enrolments import EnrolmentDecoder
 from fleetgrad.server.devices.leases import MIN_LEASE_RELEASE, TableView, find_released_indexes
 from fleetgrad.server.devices.permissions import ExpiredLeases, LogSummary, Permissions
 from fleetgrad.server.devices.records import RECORD, Records, convert_contacts
+from fleetgrad.server.enrolment_pool import EnrolmentPool
 from fleetgrad.storage.archive import Archive
 
 PAGE_RECORD_COUNT = 30_000
@@ -122,7 +122,7 @@ class DeviceTable:
         self._checkpoint_path = directory / "table"
         self._checkpoint_writer = checkpoints.CheckpointWriter(self._checkpoint_path)
         self._checkpoint_time, self._replay_seconds = time.monotonic(), 0.0
-        self._decoder = EnrolmentDecoder()
+        self._pool = EnrolmentPool()
         self._load_checkpoint()
         if saved_table.has_saved_table(directory):
             self._import_saved_table()
@@ -190,7 +190,7 @@ class DeviceTable:
 
     def close(self) -> None:
         """Call it before another table opens the directory."""
-        self._decoder.close()
+        self._pool.close()
         self._checkpoint_writer.wait_for_checkpoint()
 
     def set_membership(self, membership: Membership) -> None:
@@ -211,7 +211,7 @@ class DeviceTable:
 
     def follow_log(self, archive: Archive, is_cancelled: threading.Event | None = None) -> None:
         contact_time = entry_time = time.monotonic()
-        for entry in self.permissions.iterate_new_entries(archive, self._decoder):
+        for entry in self.permissions.iterate_new_entries(archive, self._pool):
             if is_cancelled and is_cancelled.is_set():
                 return
             self._apply_entry(archive, entry)
