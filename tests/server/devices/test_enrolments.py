@@ -109,8 +109,8 @@ def test_killed_child_leaves_the_rest_to_the_table(tmp_path, monkeypatch, local_
 
 
 def test_idle_children_end_without_a_new_entry(tmp_path, monkeypatch):
-    archive, table = create_log(tmp_path / "archive", 2)[0], DeviceTable(tmp_path, "", "a", {"a": 0})
     enable_children(monkeypatch)
+    archive, table = create_log(tmp_path / "archive", 2)[0], DeviceTable(tmp_path, "", "a", {"a": 0})
     table.follow_log(archive)
     [child] = table._pool._executor._processes.values()
     monkeypatch.setattr(enrolment_pool, "_IDLE_SECONDS", 0)
