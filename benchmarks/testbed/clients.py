@@ -72,15 +72,21 @@ class ClientGroup:
                     connection.socket.recv(MAX_DATAGRAM_SIZE, socket.MSG_DONTWAIT)
                 )
 
+    def _wait_for_reply(self, connection: _Connection, timeout_seconds: float) -> Reply | Refusal | None:
+        """A late reply to an earlier request, possibly from another replica, is only recorded."""
+        deadline = time.monotonic() + timeout_seconds
+        while select.select([connection.socket], [], [], max(deadline - time.monotonic(), 0))[0]:
+            reply = connection.client.receive_reply(datagram := connection.socket.recv(MAX_DATAGRAM_SIZE))
+            if connection.client.is_reply_to_last_request(datagram):
+                return reply
+        return None
+
     def request_head(self, replica_index: int, timeout_seconds: float) -> Reply | Refusal | None:
         """Ask one replica for the latest version. Return None if it stays silent."""
         client, udp_socket = connection = next(self._probe_connections)
-        self._drain_socket(connection)
         for _ in range(2):  # the first answer may only supply the address cookie
             udp_socket.sendto(client.create_head_request(), self._addresses[replica_index])
-            if not select.select([udp_socket], [], [], timeout_seconds)[0]:
-                return None
-            reply = client.receive_reply(udp_socket.recv(MAX_DATAGRAM_SIZE))
+            reply = self._wait_for_reply(connection, timeout_seconds)
             if not (isinstance(reply, Refusal) and reply.reason == RefusalReason.ADDRESS_UNVALIDATED):
                 break
         return reply

@@ -59,6 +59,9 @@ class HostileClient:
         request.queries = tuple(Query(s.sequence, s.compute_digest()) for s in queried)
         return self._seal_request(request)
 
+    def is_reply_to_last_request(self, datagram: bytes) -> bool:
+        return read_request_nonce(datagram) == next(reversed(self._requests))
+
     def receive_reply(self, datagram: bytes) -> Reply | Refusal | None:
         """Record and return the reply, or return None if its request is forgotten."""
         request = self._requests.get(read_request_nonce(datagram))
