@@ -7,12 +7,14 @@ a fork.
 import contextlib
 import itertools
 import shutil
+from functools import partial
 
 import pytest
 from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, rule, run_state_machine_as_test
 
+from fleetgrad.deployment.restore import staging
 from fleetgrad.errors import InputError
 from fleetgrad.repository.errors import FencedError
 from fleetgrad.repository.forks import write_fork_record
@@ -23,14 +25,23 @@ from tests.server.operator_harness import ArchiveCluster
 indexes = st.integers(0, 3)
 
 
+def shift_fork_clock(monkeypatch, seconds):
+    """A fork's version follows the clock, and a takeover exceeds the version of a fork by 16 s of it."""
+    monkeypatch.setattr(staging, "_CLOCK_ORIGIN_UNIX_TIME", staging._CLOCK_ORIGIN_UNIX_TIME - seconds)
+
+
 class ForkMachine(RuleBasedStateMachine):
-    def __init__(self, root, monkeypatch):
+    def __init__(self, root, monkeypatch, outcomes):
         super().__init__()
+        self.monkeypatch, self.outcomes = monkeypatch, outcomes
+        """`outcomes` gets (abandons_forks, has_forks) of each takeover."""
         monkeypatch.setenv("XDG_STATE_HOME", str(root / "state"))
         self.cluster, self.numbers = ArchiveCluster(root, monkeypatch), itertools.count()
         self.directories, self.backups = [self.cluster.directory], [self.cluster.create_backup()]
         self.confirmed_urls, self.max_version = {}, 0
         """The repository that confirmed the enrolment of each device."""
+        self.fork_urls = []
+        """The repositories of the forks that no takeover has abandoned."""
 
     def select_cluster(self, index):
         self.cluster.open_cluster(self.directories[-1 - index % len(self.directories)])
@@ -48,12 +59,32 @@ class ForkMachine(RuleBasedStateMachine):
         if self.select_cluster(index) == self.cluster.repository_url:
             self.backups.append(self.cluster.create_backup(f"backup-{next(self.numbers)}"))
 
-    @rule(index=indexes, has_outage=st.booleans())
-    def restore_backup(self, index, has_outage):
-        options = ["--fork"] if has_outage else ["--take-over", "--abandon-forks"]
+    def run_takeover(self, restore, abandons_forks):
+        """Return the report of `restore`, or None if it is refused because of a fork, as it must be."""
         try:
-            with suspend_repository(self.cluster) if has_outage else contextlib.nullcontext():
-                report = self.cluster.restore_backup(self.backups[-1 - index % len(self.backups)], *options)
+            report = restore("--abandon-forks") if abandons_forks else restore()
+        except InputError as error:
+            if "pass --abandon-forks" not in str(error):
+                raise
+            assert not abandons_forks and any(f"repository={url};" in str(error) for url in self.fork_urls)
+            self.outcomes.add((abandons_forks, True))
+            return None
+        assert abandons_forks or not self.fork_urls, "abandoned a fork without --abandon-forks"
+        self.outcomes.add((abandons_forks, bool(self.fork_urls)))
+        self.fork_urls = []
+        return report
+
+    @rule(index=indexes, has_outage=st.booleans(), abandons_forks=st.booleans())
+    def restore_backup(self, index, has_outage, abandons_forks):
+        restore = partial(self.cluster.restore_backup, self.backups[-1 - index % len(self.backups)])
+        try:
+            if has_outage:
+                shift_fork_clock(self.monkeypatch, 3600)  # otherwise the result depends on this test's speed
+                with suspend_repository(self.cluster):
+                    report = restore("--fork")
+                self.fork_urls.append(report["repository"])
+            elif not (report := self.run_takeover(partial(restore, "--take-over"), abandons_forks)):
+                return
         except InputError as error:
             assert (
                 "restore from that repository" in str(error)
@@ -65,9 +96,10 @@ class ForkMachine(RuleBasedStateMachine):
             write_fork_record(open_store(fork.url), fork, report["repository"])
         self.enrol_device(0)
 
-    @rule()
-    def take_over(self):
-        self.check_restore(self.cluster.take_over("--abandon-forks"), has_outage=False)
+    @rule(abandons_forks=st.booleans())
+    def take_over(self, abandons_forks):
+        if report := self.run_takeover(self.cluster.take_over, abandons_forks):
+            self.check_restore(report, has_outage=False)
 
     def check_restore(self, report, has_outage):
         shutil.rmtree(self.cluster.root / "state", ignore_errors=True)
@@ -82,13 +114,27 @@ class ForkMachine(RuleBasedStateMachine):
         self.max_version = max(self.max_version, report["version"])
 
     def teardown(self):
-        self.take_over()
+        self.take_over(abandons_forks=False)
+        self.take_over(abandons_forks=True)
         shutil.rmtree(self.cluster.root)
 
 
 @pytest.mark.slow
 def test_every_restore_has_or_names_every_confirmed_change(tmp_path_factory, monkeypatch):
+    outcomes = set()
     run_state_machine_as_test(
-        lambda: ForkMachine(tmp_path_factory.mktemp("machine"), monkeypatch),
+        lambda: ForkMachine(tmp_path_factory.mktemp("machine"), monkeypatch, outcomes),
         settings=settings(max_examples=10, stateful_step_count=10),
     )
+    assert outcomes == set(itertools.product([False, True], repeat=2))
+
+
+@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="ci-2 (0.8.0)")
+def test_takeover_is_refused_after_a_second_fork_whose_clock_is_behind(tmp_path, monkeypatch):
+    machine = ForkMachine(tmp_path, monkeypatch, set())
+    machine.restore_backup(0, has_outage=True, abandons_forks=False)
+    machine.take_over(abandons_forks=True)
+    shift_fork_clock(monkeypatch, -7200)
+    machine.restore_backup(0, has_outage=True, abandons_forks=False)
+    with pytest.raises(InputError, match="pass --abandon-forks"):
+        machine.cluster.take_over()
