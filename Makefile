@@ -12,7 +12,7 @@ run_pytest = $(1)/pytest --dist worksteal --junit-xml build/test-reports/$@.xml 
 	--tx "$$((100 * $$(nproc) < $(2) ? 1 : 100 * $$(nproc) / $(2)))*popen//python=tests/in-private-network.sh $(1)/python"
 
 .PHONY: demo test unit-test fault-test recovery-test campaign-test maintained-etcd-test lower-bounds-test
-.PHONY: model-test alert-test default-etcd minio lint lock
+.PHONY: load-test model-test alert-test default-etcd minio lint lock
 
 demo: $(INSTALLED)
 	$(BIN)/fleetgrad demo
@@ -29,7 +29,7 @@ test: minio
 unit-test: minio
 	$(BIN)/pytest --numprocesses $$(nproc) --dist worksteal --junit-xml build/test-reports/$@.xml -m 'not (fault or cluster)'
 
-fault-test: recovery-test model-test campaign-test
+fault-test: recovery-test model-test campaign-test load-test
 
 recovery-test: default-etcd minio
 	$(call run_pytest,$(BIN),200) -m '(fault or cluster) and not campaign' --ignore $(MODEL_TESTS)
@@ -39,7 +39,11 @@ model-test: $(INSTALLED)
 	$(BIN)/pytest --numprocesses $$(nproc) --dist worksteal --junit-xml build/test-reports/$@.xml -m fault $(MODEL_TESTS)
 
 campaign-test: minio $(MAINTAINED_ETCD)
-	$(USE_MAINTAINED_ETCD) $(call run_pytest,$(BIN),400) -m campaign
+	$(USE_MAINTAINED_ETCD) $(call run_pytest,$(BIN),400) -m 'campaign and not load'
+
+# These depend on their share of the CPU, so they run one at a time (journal/decisions/concurrent-ci-suites.md).
+load-test: minio $(MAINTAINED_ETCD)
+	$(USE_MAINTAINED_ETCD) $(BIN)/pytest --junit-xml build/test-reports/$@.xml -m load
 
 maintained-etcd-test: minio $(MAINTAINED_ETCD)
 	$(USE_MAINTAINED_ETCD) $(call run_pytest,$(BIN),200) -m cluster

@@ -32,6 +32,21 @@ I had expected the cluster suites to leave half of their cores idle. They used 7
 
 The walkthrough moved to the campaigns. Its fleet runs at twelve times real time, and with nine workers on eight cores it produced three versions and named no adversary.
 
+## The load faults run alone
+
+`load/flood` once failed on a saturated machine, with 113 applied gradients a round before the flood and 56 during it. That run's logs are lost, and five floods on three saturated cores all passed.
+
+- **The rate also measures the fleet's share of the CPU.** One process computes the gradients of all 300 agents, and needs 0.5 s or more of each round of 2 s. During those floods it ran or waited for a core over 85% of the time.
+  If it falls below the required rows, rounds pause and apply nothing. With a flood of one request a second, and the fleet beside six busy loops, the fault failed in the same way: 101 to 26.
+  Three campaigns shared 12 cores, and each restart of their replicas saturates those.
+- **`load/cpu_starvation` draws its core from the seed,** which is the same for three and five replicas. By reading, the two tests could confine eight replicas and four busy loops to one core. The fault has taken up to 42 s of its 60 with five and two.
+
+`make load-test` now runs these two tests one at a time, after the campaigns and on their cores. Their limits, workload and seed are unchanged. They can still fail on a machine that other work saturates.
+Giving the fleet a higher priority needs a privilege, and repeating a measurement that a busy machine spoiled would also hide real failures.
+
+The same review found that a probe took the first datagram on its socket for its answer, even a late reply of another replica to an earlier probe. That could fail `expect_refusals`, or pass `wait_for_new_version`.
+It now compares the nonce (`tests/faults/test_probes.py`).
+
 ## What limits it
 
 The two cluster groups are CPU-bound: a cluster starts 18 Python processes, and 260 tests run twice, once for each etcd.

@@ -1,4 +1,4 @@
-"""`make campaign-test`. It needs Linux user namespaces, `unshare`, `nsenter`, `ip` and about four cores."""
+"""`make campaign-test load-test`. They need user namespaces, `unshare`, `nsenter`, `ip` and four cores."""
 
 import json
 import subprocess
@@ -41,7 +41,7 @@ def test_damaged_etcd_database_neither_answers_nor_spreads_to_a_rejoining_replic
         "clock/",
         "disk/",
         "operator/",
-        "load/",
+        pytest.param("load/", marks=pytest.mark.load),
     ],
 )
 def test_cluster_keeps_every_promise_and_recovers(tmp_path, prefix, replica_count):
