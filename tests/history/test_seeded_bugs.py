@@ -71,10 +71,10 @@ def check_lag_only_on_arrival(monkeypatch):
             return Outcome(submission.sequence, OutcomeCode.STALE)
         return accept_submission(gateway, session, submission, *arguments)
 
-    def select_at_any_lag(archive, candidates, slots):
+    def select_at_any_lag(archive, *arguments):
         state = archive.state
         archive.state = replace(state, min_base_version=0)
-        selection = select_candidates(archive, candidates, slots)
+        selection = select_candidates(archive, *arguments)
         archive.state = state
         return selection
 

@@ -12,6 +12,7 @@ from typing import Any, NamedTuple, TypeVar
 import numpy as np
 from msgspec.structs import replace
 
+from fleetgrad.coordinator.classification import remove_replaced_keys
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.early_rows import EarlyRows
 from fleetgrad.coordinator.entries import ChainError, Enrolment, EntryBody, Round
@@ -20,7 +21,7 @@ from fleetgrad.coordinator.pauses import create_automatic_pause, create_planned_
 from fleetgrad.coordinator.pending import Candidate
 from fleetgrad.coordinator.promotion import create_resumption
 from fleetgrad.coordinator.rotation import create_rotation_change
-from fleetgrad.coordinator.rounds import RoundResult, compute_round, remove_replaced_keys
+from fleetgrad.coordinator.rounds import RoundResult, compute_round
 from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.coordinator.state import State, create_entry
 from fleetgrad.coordinator.validation import validate_entry

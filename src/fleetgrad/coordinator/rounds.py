@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 
 from fleetgrad.coordinator.adversary_bound import compute_min_row_count, compute_required_count
+from fleetgrad.coordinator.classification import SubmissionClassifier
 from fleetgrad.coordinator.cohorts import advance_sampling_plan, select_cohort_rows
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.diagnosis import encode_diagnosis
@@ -21,11 +22,10 @@ from fleetgrad.coordinator.early_rows import EarlyRows, RowValues
 from fleetgrad.coordinator.entries import Forecast, Round, Step
 from fleetgrad.coordinator.manifest import encode_decisions
 from fleetgrad.coordinator.pauses import get_lasting_pause_reason
-from fleetgrad.coordinator.pending import MAX_PENDING_PER_AGENT, Candidate, get_agent_indexes, pack_keys
+from fleetgrad.coordinator.pending import MAX_PENDING_PER_AGENT, Candidate, get_agent_indexes
 from fleetgrad.coordinator.population import advance_forecast, count_active_agents, read_forecast
 from fleetgrad.coordinator.sampling import (
     compute_sampling_rate,
-    create_horizon_table,
     create_span_table,
     get_sample_size,
     has_sampled_slots,
@@ -55,27 +55,6 @@ class RoundResult(NamedTuple):
     """None if the round paused before the learner saw it."""
 
 
-def remove_replaced_keys(committed: CommittedState, candidates: list[Candidate]) -> list[Candidate]:
-    """Return `candidates` without those that a replaced key authenticated."""
-    public_keys = committed.find_public_keys({c.agent_index for c in candidates if c.public_key})
-    return [c for c in candidates if not c.public_key or c.public_key == public_keys.get(c.agent_index)]
-
-
-def _list_undecided(committed: CommittedState, submissions: list[Candidate]) -> list[Candidate]:
-    """Reduce what the gateways hold to one candidate for each key that a round may decide, in key order."""
-    submissions = remove_replaced_keys(committed, submissions)[::-1]  # the last one of each key applies
-    packed_keys, indexes = np.unique(pack_keys(submissions), return_index=True)
-    agent_indexes, sequences = (column.tolist() for column in np.divmod(packed_keys, 1 << 32))
-    keys = list(zip(agent_indexes, sequences, strict=True))  # in order, the lookups touch each page once
-    decided_keys, revoked = committed.find_decided_keys(keys), committed.find_revoked(agent_indexes)
-    version = committed.state.version
-    return [
-        candidate
-        for key, candidate in zip(keys, map(submissions.__getitem__, indexes.tolist()), strict=True)
-        if key not in decided_keys and key[0] not in revoked and candidate.base_version <= version
-    ]
-
-
 def _split_rows(
     committed: CommittedState, submissions: list[Candidate]
 ) -> tuple[list[Candidate], list[Candidate]]:
@@ -95,22 +74,6 @@ def _split_rows(
             stale_counts[agent_index] += 1
             stale.append(candidate)
     return list(rows.values()), stale
-
-
-def _split_sampled(
-    state: State, slots: SlotAssigner | None, forecast: Forecast, submissions: list[Candidate]
-) -> tuple[list[Candidate], list[Candidate]]:
-    """Return the submissions with an open sampled slot, and those that wait for no later one either."""
-    if slots is None or forecast.sampling is None:
-        return submissions, []
-    agent_indexes, span = get_agent_indexes(submissions), state.slot_span
-    is_sampled = has_sampled_slots(slots, create_span_table(forecast.sampling, span), agent_indexes)
-    horizon_table = create_horizon_table(forecast.sampling, span, forecast.window_rounds, span.first_round)
-    is_unsampled = ~is_sampled
-    is_unsampled[~is_sampled] = ~has_sampled_slots(slots, horizon_table, agent_indexes[~is_sampled])
-    return list(compress(submissions, is_sampled.tolist())), list(
-        compress(submissions, is_unsampled.tolist())
-    )
 
 
 def _select_rows(
@@ -146,15 +109,19 @@ class RoundCandidates(NamedTuple):
 
 
 def select_candidates(
-    committed: CommittedState, candidates: Iterable[Candidate], slots: SlotAssigner | None = None
+    committed: CommittedState,
+    candidates: Iterable[Candidate],
+    slots: SlotAssigner | None = None,
+    classifier: SubmissionClassifier | None = None,
 ) -> RoundCandidates:
     """`candidates` are what the gateways hold for the open slots.
 
     Without `slots`, each has a sampled slot, and every recently active agent is assumed to have used its own.
     """
     state, forecast, candidates = committed.state, read_forecast(committed), list(candidates)
-    submissions = _list_undecided(committed, [c for c in candidates if not c.is_invitation])
-    submissions, unsampled = _split_sampled(state, slots, forecast, submissions)
+    submissions, unsampled = (classifier or SubmissionClassifier()).split_submissions(
+        committed, slots, forecast, [c for c in candidates if not c.is_invitation]
+    )
     rows, stale = _split_rows(committed, submissions)
     seen_agents = {c.agent_index for c in candidates} if forecast.sampling else set()
     span = state.slot_span
@@ -210,11 +177,12 @@ def prepare_early_rows(
     slots: SlotAssigner | None = None,
 ) -> EarlyRows | None:
     """Do the per-row work of `compute_round` for the `candidates` that have arrived so far."""
-    state, rows = committed.state, select_candidates(committed, candidates, slots).open_slots.rows
+    state, classifier = committed.state, SubmissionClassifier()
+    rows = select_candidates(committed, candidates, slots, classifier).open_slots.rows
     if not rows or get_lasting_pause_reason(state):
         return None
     space = learner.prepare_rows(create_step_context(committed), np.array([row.base_version for row in rows]))
-    return EarlyRows(state.spec, space, state.head_index, rows) if space else None
+    return EarlyRows(state.spec, space, state.head_index, rows, classifier) if space else None
 
 
 def _find_shortage_before_filter(state: State, selection: Selection) -> str:
@@ -265,6 +233,12 @@ def _has_max_open_slots(state: State, forecast: Forecast, row_count: int, sampli
     return max(slot_count, row_count) >= _MAX_OPEN_SAMPLES * get_sample_size(state.config)
 
 
+def _list_other_rows(rows: list[Candidate], subset: list[Candidate]) -> list[Candidate]:
+    if len(subset) == len(rows):
+        return []
+    return list(compress(rows, (~np.isin(get_agent_indexes(rows), get_agent_indexes(subset))).tolist()))
+
+
 def compute_round(
     committed: CommittedState,
     learner: Learner,
@@ -277,7 +251,7 @@ def compute_round(
     The caller shortens `next_close_seconds` by the time that has passed since the round was due to close.
     """
     state, forecast = committed.state, read_forecast(committed)
-    selected = select_candidates(committed, candidates, slots)
+    selected = select_candidates(committed, candidates, slots, early_rows.classifier if early_rows else None)
     selection, quarantined = selected.open_slots, committed.list_quarantined()
     sampling_rate = compute_sampling_rate(forecast.sampling, state.slot_span)
     decided = [*selected.stale, *selected.unsampled]
@@ -313,10 +287,7 @@ def compute_round(
             selection = selected.open_slots  # the entry's bound is that of the rows that stay pending
     if decides_rows:
         judged_rows = selection.rows if decided_result else []
-        is_unjudged = ~np.isin(get_agent_indexes(selected.rows), get_agent_indexes(judged_rows))
-        other_rows = list(compress(selected.rows, is_unjudged.tolist()))[
-            : MAX_ROWS_PER_ROUND - len(judged_rows)
-        ]
+        other_rows = _list_other_rows(selected.rows, judged_rows)[: MAX_ROWS_PER_ROUND - len(judged_rows)]
         decided += judged_rows + other_rows
         codes += row_codes + [OutcomeCode.SUPERSEDED] * len(other_rows)
     active_count, next_window_rounds = state.active_count, 0

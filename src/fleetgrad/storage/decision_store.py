@@ -283,12 +283,16 @@ class DecisionStore:
     def find_decided_keys(self, keys: Sequence[tuple[int, int]]) -> set[tuple[int, int]]:
         """The result includes the expired keys."""
         packed_keys = np.fromiter((index << 32 | sequence for index, sequence in keys), np.int64, len(keys))
-        used_keys = packed_keys[self.get_highest_sequences().may_be_used(packed_keys)].tolist()
-        if not used_keys:
+        used_keys = packed_keys[self.get_highest_sequences().may_be_used(packed_keys)]
+        if not len(used_keys):
             return set()
         with self._database.hold_transaction():
-            partition = self._follow_rounds()
-            return {(key >> 32, key & SEQUENCE_MASK) for key in used_keys if self._is_decided(partition, key)}
+            partition, is_open = self._follow_rounds(), np.zeros(len(used_keys), bool)
+            for table in partition.tables:
+                if len(table.keys):
+                    is_open |= table.keys.take(table.keys.searchsorted(used_keys), mode="clip") == used_keys
+            decided_keys = [key for key in used_keys[~is_open].tolist() if self._is_decided(partition, key)]
+        return {(key >> 32, key & SEQUENCE_MASK) for key in chain(used_keys[is_open].tolist(), decided_keys)}
 
     def _is_decided(self, partition: OpenPartition, key: int) -> bool:
         if self._expires_keys:

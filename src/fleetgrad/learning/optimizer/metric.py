@@ -1,6 +1,6 @@
 """The Fisher metric of the active block, in which distance means change in behaviour."""
 
-from itertools import pairwise
+from itertools import pairwise, starmap
 
 import numpy as np
 from scipy.linalg import cholesky
@@ -55,14 +55,23 @@ class Metric:
         neither on the other rows nor on its index.
         """
         rows, width = np.empty(gradients.shape, np.float32), gradients.shape[1]
+        panels = list(starmap(slice, pairwise([*range(0, width, _PANEL_WIDTH), width])))  # skip most zeros
 
         def whiten_tile(first_row: int) -> None:
             chunk = gradients[first_row : first_row + _TILE_ROW_COUNT]
             tile = np.zeros((_TILE_ROW_COUNT + 2 * _TILE_PADDING, width), np.float32)
             used_rows = slice(_TILE_PADDING, _TILE_PADDING + len(chunk))
             tile[used_rows], columns = chunk, np.empty(tile.shape[::-1], np.float32)
-            for start, end in pairwise([*range(0, width, _PANEL_WIDTH), width]):  # panels skip most zeros
-                np.matmul(self._inverse_factor[start:end, :end], tile[:, :end].T, out=columns[start:end])
+
+            def whiten_panel(panel: slice) -> None:
+                np.matmul(
+                    self._inverse_factor[panel, : panel.stop], tile[:, : panel.stop].T, out=columns[panel]
+                )
+
+            if len(rows) <= _TILE_ROW_COUNT:  # the only tile, as of late rows, gets all threads
+                map_in_threads(whiten_panel, reversed(panels))
+            else:
+                list(map(whiten_panel, panels))
             rows[first_row : first_row + len(chunk)] = columns[:, used_rows].T
 
         map_in_threads(whiten_tile, range(0, len(rows), _TILE_ROW_COUNT))
