@@ -71,6 +71,9 @@ class Replica:
     async def collect_candidates(self, state, suspected_urls):
         return self.coordinator.list_candidates()[self.late_count :]
 
+    def schedule_pull(self, state, close_time):
+        pass
+
     async def collect_late_candidates(self, timeout_seconds):
         return self.coordinator.list_candidates()[: self.late_count]
 

@@ -57,3 +57,31 @@ def test_higher_priority_preempts_a_heartbeat_that_is_always_read_late(
     with contextlib.suppress(EtcdError):
         asyncio.run(standby._run_election_step(member))
     assert (standby.leader_name, member.value.split()[0].decode()) == (expected_name, expected_name)
+
+
+@pytest.mark.parametrize(
+    ("leader_priority", "is_distant", "etcd_leader_id", "expected_name"),
+    [(3, True, 7, "standby"), (4, True, 7, "leader"), (3, False, 7, "leader"), (3, True, 8, "leader")],
+)
+def test_replica_of_etcds_leader_preempts_only_a_distant_leader_of_equal_priority(
+    monkeypatch, leader_priority, is_distant, etcd_leader_id, expected_name
+):
+    monkeypatch.setattr(election, "PREEMPTION_SECONDS", 0.0)
+    member = LaggingMember(leader_priority, 0.0)
+    standby = election.LearnerElection(
+        SimpleNamespace(name="standby"), get_priority=lambda: 3, may_relocate_from=lambda name: is_distant
+    )
+    standby._archive_current_time = time.monotonic() + 3600
+
+    async def get_status():
+        return SimpleNamespace(leader=etcd_leader_id, header=SimpleNamespace(member_id=7))
+
+    async def run_test():
+        await standby._run_election_step(member)
+        monitor = asyncio.create_task(standby._monitor_location(SimpleNamespace(get_status=get_status)))
+        await asyncio.sleep(0)
+        monitor.cancel()
+        await standby._run_election_step(member)
+
+    asyncio.run(run_test())
+    assert standby.leader_name == expected_name

@@ -16,14 +16,22 @@ from fleetgrad.server.learner.job import JobLearner
 from fleetgrad.server.learner.mirror import PendingMirror
 from fleetgrad.server.learner.service import LearnerService, StepTimeoutError, get_step_timeout_seconds
 from fleetgrad.server.learner.worker import StepError, StepWorker
+from fleetgrad.server.pacing import detect_starvation
 from fleetgrad.server.peer_tasks import run_peer_tasks
 from fleetgrad.server.replica_history import create_replica_history
+from fleetgrad.server.round_clock import get_round_wall_seconds
 from fleetgrad.server.runtime import create_argument_parser, run_process
 from fleetgrad.server.server_keys import exit_at_replacement, wait_for_current_key
 from fleetgrad.storage.commit_log import CommitLog
 
 WITHDRAWAL_SECONDS = 2 * TAKEOVER_SECONDS
 """How long a failed learner stays out of the election, so that another replica takes over."""
+MIN_RELOCATION_ROUND_TRIP_SECONDS = 0.015
+MIN_HEALTHY_ROUND_COUNT = 10
+"""Without a restart or a failure, before a learner replaces a distant leader. One that fails only as the
+leader thus delays at most one round in this many."""
+MAX_RELOCATION_PREPARATION_SHARE = 0.25
+"""Of a round. A slower learner may not have prepared the step, and must first start its processes."""
 
 logger = logging.getLogger(__name__)
 
@@ -68,8 +76,31 @@ async def serve_learner(config: ReplicaConfig) -> None:
             return 0
         return sum(mirror.is_reachable.get(url, False) for url in list_gateway_urls())
 
+    first_round_index = follower.state.round_index
+
+    def may_relocate_from(leader_name: str) -> bool:
+        peers = config.apply_membership(follower.state.membership).peers
+        urls = [
+            peer.format_url(port) for peer in peers if peer.name == leader_name for port in peer.gateway_ports
+        ]
+        round_trip_seconds = min(map(mirror.get_round_trip_seconds, urls), default=0.0)
+        # The response time of its own gateway includes the delays of this process.
+        round_trip_seconds -= mirror.get_round_trip_seconds(
+            config.format_local_url(config.address.gateway_ports[0])
+        )
+        round_count = follower.state.round_index - max(first_round_index, worker.failed_round_index)
+        return (
+            round_trip_seconds >= MIN_RELOCATION_ROUND_TRIP_SECONDS
+            and round_count >= MIN_HEALTHY_ROUND_COUNT
+            and worker.last_preparation_seconds
+            < MAX_RELOCATION_PREPARATION_SHARE * get_round_wall_seconds(follower.state)
+            and not detect_starvation()
+        )
+
     def create_election() -> LearnerElection:
-        return LearnerElection(config, lambda index: follower.state.head_index >= index, get_priority)
+        return LearnerElection(
+            config, lambda index: follower.state.head_index >= index, get_priority, may_relocate_from
+        )
 
     async with create_session(config) as session, asyncio.TaskGroup() as tasks:
         # An environment's native call can keep the GIL, so that no timeout within this process expires.
@@ -78,7 +109,7 @@ async def serve_learner(config: ReplicaConfig) -> None:
         service = LearnerService(
             follower,
             CommitLog(create_local_etcd_client(config, session)),
-            CandidateCollector(session, list_gateway_urls),
+            CandidateCollector(session, list_gateway_urls, mirror.get_round_trip_seconds),
             mirror,
             worker,
         )

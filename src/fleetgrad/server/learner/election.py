@@ -5,7 +5,8 @@ The leader rewrites one etcd key several times a second. A candidate that sees t
 that wastes a learning step and nothing else, because every append is a compare-and-swap on the head.
 A candidate starts to close a due round after `SUSPICION_SECONDS`, so that its step overlaps the election.
 It also replaces a live leader whose priority has been below its own for `PREEMPTION_SECONDS`, provided that
-it can commit a write well within `TAKEOVER_SECONDS`.
+it can commit a write well within `TAKEOVER_SECONDS`. At equal priorities, etcd's leader so replaces a distant
+one, whose appends need a further round trip (journal/decisions/leader-placement.md).
 An etcd lease would be too slow: a new etcd leader restarts every lease
 (journal/decisions/learner-election.md).
 """
@@ -35,6 +36,7 @@ MAX_ARCHIVE_DELAY_SECONDS = 3.0
 
 _LEADER_KEY = KEY_PREFIX + b"learner"
 _ARCHIVE_POLL_SECONDS = 0.5
+_LOCATION_POLL_SECONDS = 2.0
 _LATE_HEARTBEAT_SECONDS = 0.3
 _MAX_PREEMPTOR_WRITE_SECONDS = TAKEOVER_SECONDS - 2 * HEARTBEAT_SECONDS
 """The margin covers the other candidates' polling interval and jitter."""
@@ -69,7 +71,9 @@ class LearnerElection:
 
     Args:
         has_entry: Returns whether the caller has read the entry at an index.
-        get_priority: Returns how well the caller can close rounds. Both are called in the election's thread.
+        get_priority: Returns how well the caller can close rounds.
+        may_relocate_from: Returns whether the replica of that name is distant, and the caller fit to replace
+            it. All three are called in the election's thread.
     """
 
     def __init__(
@@ -77,7 +81,10 @@ class LearnerElection:
         config: ReplicaConfig,
         has_entry: Callable[[int], bool] = lambda index: True,
         get_priority: Callable[[], int] = lambda: 0,
+        may_relocate_from: Callable[[str], bool] = lambda name: False,
     ) -> None:
+        self._may_relocate_from = may_relocate_from
+        self._is_better_located = False
         self._config = config
         self._has_entry = has_entry
         self._get_priority = get_priority
@@ -130,6 +137,7 @@ class LearnerElection:
             monitor = tasks.create_task(
                 self._monitor_archive(CommitLog(etcd), ArchiverClient(session, archiver_url))
             )
+            location_monitor = tasks.create_task(self._monitor_location(etcd))
             while not self._stop_requested.is_set():
                 start_time = time.monotonic()
                 with contextlib.suppress(EtcdError):
@@ -141,6 +149,17 @@ class LearnerElection:
                 deadlines = [t for t in (self._suspicion_time, self._takeover_time) if t > now]
                 await asyncio.sleep(min([start_time + interval_seconds, *deadlines]) - now)
             monitor.cancel()
+            location_monitor.cancel()
+
+    async def _monitor_location(self, etcd: EtcdClient) -> None:
+        while True:
+            name, is_better_located = self.leader_name, False
+            if name and name != self._config.name and self._may_relocate_from(name):
+                with contextlib.suppress(EtcdError):
+                    status = await etcd.get_status()
+                    is_better_located = status.leader == status.header.member_id
+            self._is_better_located = is_better_located
+            await wait_for_next_poll(_LOCATION_POLL_SECONDS)
 
     async def _monitor_archive(self, log: CommitLog, archiver: ArchiverClient) -> None:
         """Record the last time at which the archive held the head that the previous poll saw."""
@@ -162,7 +181,8 @@ class LearnerElection:
             response = await etcd.read_local(build_get(_LEADER_KEY))
             self._record_heartbeat(response.get_value(0), response.header.raft_term)
             self._is_leader_suspected = is_eligible and time.monotonic() >= self._suspicion_time
-            if is_eligible and self._get_priority() > _decode_priority(self._heartbeat):
+            rank = self._get_priority(), self._is_better_located
+            if is_eligible and rank > (_decode_priority(self._heartbeat), False):
                 self._preemption_time = min(self._preemption_time, time.monotonic() + PREEMPTION_SECONDS)
             else:
                 self._preemption_time = float("inf")

@@ -6,6 +6,7 @@ its last poll, until a round decides it or the active block changes. A poll tran
 """
 
 import time
+from collections import defaultdict, deque
 from collections.abc import Iterable
 from itertools import compress
 
@@ -29,6 +30,7 @@ _MAX_FORMAT_1_ROUND_SIZE = 1000
 _POLLS_PER_ROUND = 60
 _MIN_INTERVAL_SECONDS, _MAX_INTERVAL_SECONDS = 0.35, 2.0
 _MAX_DUTY_CYCLE = 0.05
+_MIN_RESPONSE_COUNT, _MAX_RESPONSE_COUNT = 4, 32
 
 
 def estimate_round_size(state: State) -> float:
@@ -45,6 +47,20 @@ class PendingMirror:
         self._pruned_index = archive.head_index
         self.is_reachable: dict[str, bool] = {}
         """By gateway URL: whether its last poll succeeded."""
+        self._response_seconds: dict[str, deque[float]] = defaultdict(
+            lambda: deque(maxlen=_MAX_RESPONSE_COUNT)
+        )
+        self._round_trip_seconds: dict[str, float] = {}
+
+    def get_round_trip_seconds(self, url: str) -> float:
+        """Return the shortest recent response time, or 0 if few polls have succeeded. It is thread-safe."""
+        return self._round_trip_seconds.get(url, 0.0)
+
+    def _record_response(self, url: str, seconds: float) -> None:
+        samples = self._response_seconds[url]
+        samples.append(seconds)
+        if len(samples) >= _MIN_RESPONSE_COUNT:  # the first one includes a TLS handshake
+            self._round_trip_seconds[url] = min(samples)
 
     def add_candidates(self, block_index: int, candidates: list[Candidate]) -> None:
         """Keep `candidates` until they are decided, even if their gateway restarts without them."""
@@ -78,8 +94,8 @@ class PendingMirror:
             state, response_seconds = self._archive.state, 0.0
             candidates: list[Candidate] = []
             max_round_size = _MAX_ROUND_SIZE if state.log_format > 1 else _MAX_FORMAT_1_ROUND_SIZE
+            start_time = time.monotonic()
             if estimate_round_size(state) <= max_round_size:
-                start_time = time.monotonic()
                 try:
                     candidates, cursor = await fetch_candidates(
                         session, url, CandidateQuery(None, state.active_block, cursor=cursor)
@@ -91,6 +107,8 @@ class PendingMirror:
             else:  # The connection stays open, so that the next pull needs no TLS handshake.
                 status = await fetch_document(session, url + STATUS_PATH, GatewayStatus, MAX_WAIT_SECONDS)
                 self.is_reachable[url] = status is not None
+            if self.is_reachable[url]:
+                self._record_response(url, time.monotonic() - start_time)
             self.add_candidates(state.active_block, candidates)
             interval_seconds = max(get_round_wall_seconds(state) / _POLLS_PER_ROUND, _MIN_INTERVAL_SECONDS)
             # One slow response is no sign of load: it may have spanned a pause of either process.

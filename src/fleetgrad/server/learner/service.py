@@ -25,7 +25,7 @@ from fleetgrad.coordinator.state import State
 from fleetgrad.errors import FleetgradError
 from fleetgrad.protocol.messages import ROW_WAIT_ROUNDS
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
-from fleetgrad.server.learner.candidates import CandidateCollector
+from fleetgrad.server.learner.candidates import MAX_LEAD_SECONDS, CandidateCollector
 from fleetgrad.server.learner.mirror import PendingMirror, estimate_round_size
 from fleetgrad.server.learner.worker import StepError, StepWorker
 from fleetgrad.server.pacing import (
@@ -138,7 +138,8 @@ class LearnerService:
             )
             if worker.preparation_seconds > extend_if_starved(timeout_seconds, timeout_seconds):
                 raise StepTimeoutError(f"the preparation exceeded timeout_seconds={timeout_seconds}")
-            remaining_seconds = follower.clock.get_earliest_close_time(follower.state) - time.monotonic()
+            close_time = follower.clock.get_earliest_close_time(follower.state)
+            remaining_seconds = close_time - time.monotonic()
             if follower.state.fence_reason:
                 await asyncio.Event().wait()
             elif remaining_seconds > 0:
@@ -147,6 +148,8 @@ class LearnerService:
                 if self._is_early_pull_due(election, remaining_seconds):
                     await self._prepare_rows(election)
                 else:
+                    if remaining_seconds < MAX_LEAD_SECONDS + 2 * POLL_SECONDS and election.is_leader:
+                        self._collector.schedule_pull(follower.state, close_time)
                     await asyncio.sleep(min(remaining_seconds, extend_if_starved(2 * POLL_SECONDS)))
             elif _may_commit(election):
                 await self._close_round(election, worker)

@@ -129,6 +129,11 @@ class StepWorker:
         is_recent = cause and state.round_index <= round_index + 1
         return f"the learner's step fails with {cause}; see the replica's log" if is_recent else ""
 
+    @property
+    def failed_round_index(self) -> int:
+        """The last round whose preparation or step failed, or 0."""
+        return self._learner.last_failure[0]
+
     def start_preparation(self, state: State) -> None:
         """Start the work that needs no gradients, unless it is running or done for `state`."""
         if self._preparation is not None:

@@ -21,6 +21,7 @@ from fleetgrad.server.connections import (
 )
 from fleetgrad.server.files import sync_replica_files, try_lock_directory
 from fleetgrad.server.runtime import configure_logging
+from fleetgrad.server.supervisor.central_leader import centralize_leader
 from fleetgrad.server.supervisor.children import Services
 from fleetgrad.server.supervisor.data_directory import prepare_data_directory
 from fleetgrad.server.supervisor.disk_probe import DiskProbe
@@ -119,6 +120,7 @@ async def run_supervisor(config_path: Path, storage_only: bool = False) -> None:
                         demote_slow_leader(config, session, etcd_process, lambda: member.report)
                     ),
                     task_group.create_task(LeaderDiskMonitor(config, session, lambda: member.report).run()),
+                    task_group.create_task(centralize_leader(config, session, get_report)),
                     task_group.create_task(services.run(lambda: member.report.archive)),
                     task_group.create_task(disk_probe.sample_latency()),
                     task_group.create_task(limit_log_size(get_log_path(config_path))),

@@ -1,0 +1,117 @@
+"""`bench round` with delays between the replicas, and the phases of its last rounds. Needs /dev/net/tun."""
+
+import argparse
+import fcntl
+import json
+import multiprocessing
+import os
+import sched
+import select
+import shutil
+import socket
+import struct
+import subprocess
+import sys
+import tempfile
+from itertools import permutations
+from pathlib import Path
+from typing import Any
+
+sys.path.insert(0, str(Path(__file__).parents[1]))
+
+from benchmarks.testbed.namespaces import enter_sandbox
+from tests.faults.live.sandbox import Sandbox
+
+ROUND_TRIP_SECONDS = {"ab": 0.030, "bc": 0.055, "ac": 0.080}
+_MTU = 60_000
+_TUNSETIFF, _IFF_TUN_NO_PI = 0x400454CA, 0x1001
+
+
+def relay_packets(descriptor: int, delay_seconds: dict[bytes, float]) -> None:
+    """`delay_seconds` is by the source and destination of an IP header."""
+    scheduler = sched.scheduler()
+    while True:
+        if select.select([descriptor], [], [], scheduler.run(blocking=False))[0]:
+            packet = os.read(descriptor, _MTU)
+            if seconds := delay_seconds.get(packet[12:20]):
+                scheduler.enter(seconds, 0, os.write, (descriptor, packet))
+
+
+def delay_links(sandbox: Sandbox, sites: dict[str, str]) -> None:
+    """Route the packets between sites through a process that delays them."""
+    descriptor, delay_seconds = os.open("/dev/net/tun", os.O_RDWR), {}
+    fcntl.ioctl(descriptor, _TUNSETIFF, struct.pack("16sH", b"sites", _IFF_TUN_NO_PI))
+    commands = [f"link set dev sites mtu {_MTU} up", "route add default dev sites table 7"]
+    commands += [f"link set dev {name} mtu {_MTU}" for name in sites]
+    commands += [f"-netns {name} link set dev uplink mtu {_MTU}" for name in sites]
+    for source, target in permutations(sites, 2):
+        if seconds := ROUND_TRIP_SECONDS.get("".join(sorted(sites[source] + sites[target]))):
+            delay_seconds[b"".join(socket.inet_aton(sandbox.hosts[n]) for n in (source, target))] = (
+                seconds / 2
+            )
+            commands.append(f"rule add priority 20 iif {source} to {sandbox.hosts[target]} lookup 7")
+    for command in commands:
+        subprocess.run(["ip", *command.split()], check=True)
+    for device in ("all", "sites"):
+        Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
+    context = multiprocessing.get_context("fork")
+    context.Process(target=relay_packets, args=(descriptor, delay_seconds), daemon=True).start()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--sites", default="abc", help="one letter for each replica, such as aabbc")
+    parser.add_argument("--submissions", type=int, default=3000)
+    parser.add_argument("--round-seconds", type=float, default=5.0)
+    parser.add_argument("--rounds", type=int, default=24, help="the leaders need 10 rounds and 45 s to move")
+    parser.add_argument("--reported-rounds", type=int, default=8)
+    parser.add_argument("--log-directory", help="an empty directory that keeps the replicas' logs")
+    arguments = parser.parse_args()
+    enter_sandbox()
+    os.environ.update(FLEETGRAD_TIMELINE="1", OPENBLAS_NUM_THREADS="1")
+    sites = {f"replica-{index}": site for index, site in enumerate(arguments.sites)}
+    delay_links(sandbox := Sandbox(list(sites)), sites)
+
+    from fleetgrad.bench.load_study import experiment
+    from fleetgrad.deployment.local import LocalCluster
+
+    class DistantCluster(LocalCluster):
+        def __init__(self, *positional: Any, **keywords: Any) -> None:
+            prefixes = {name: sandbox.build_command_prefix(name) for name in sites}
+            keywords |= {"hosts": list(sandbox.hosts.values()), "command_prefixes": prefixes}
+            super().__init__(*positional, **keywords)
+
+        def __exit__(self, *exception: object) -> None:
+            for name, path in self.config_paths.items():
+                shutil.copy(path.with_name("replica.log"), Path(log_directory, name))
+            super().__exit__(*exception)
+
+    vars(experiment)["LocalCluster"] = DistantCluster
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        log_directory = arguments.log_directory or temporary_directory
+        measurement = experiment.measure_load(
+            experiment.create_load_scenario(arguments.submissions, 1, arguments.round_seconds),
+            arguments.submissions / arguments.round_seconds,
+            arguments.rounds,
+            replica_count=len(sites),
+            gateway_worker_count=1,
+            core_count=len(os.sched_getaffinity(0)),
+            shares_cores=True,
+            allows_pauses=True,
+        )
+        log_paths = sorted(Path(log_directory).iterdir())
+        for line in (line for path in log_paths for line in path.read_text().splitlines()):
+            if line.startswith('{"time"') and ("active learner" in line or "leadership" in line):
+                print(*map(json.loads(line).get, ("time", "replica", "message")))
+        print(
+            "Paused:",
+            {i.body.round_index: i.body.pause_reason for i in measurement.rounds if not i.body.step},
+        )
+        indexes = [item.body.round_index for item in measurement.rounds[-arguments.reported_rounds :]]
+        script = Path(__file__).parents[1] / "benchmarks" / "round_timeline.py"
+        options = [f"--first-round={indexes[0]}", f"--last-round={indexes[-1]}"]
+        subprocess.run([sys.executable, script, *log_paths, *options], check=True)
+
+
+if __name__ == "__main__":
+    main()
