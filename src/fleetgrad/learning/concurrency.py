@@ -19,7 +19,7 @@ from fleetgrad.arrays import MAX_SERIAL_ROW_COUNT, count_threads
 Result = TypeVar("Result")
 
 _THREAD_POOLS = ThreadpoolController().select(user_api="blas")
-_EXECUTOR = ThreadPoolExecutor(3, "stage")
+_EXECUTOR = ThreadPoolExecutor(5, "stage")
 
 
 def _has_blas_threads() -> bool:

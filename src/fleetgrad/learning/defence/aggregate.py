@@ -113,7 +113,7 @@ def aggregate_rows(
         projections[indexes], basis.simulator_rows @ basis.displacements.T
     )
     unexplained_weights, max_fraction = np.ones_like(scales), (basis.adversary_bound + 0.5) / len(rows)
-    for coalition in find_coalitions(covariance, projections[sample], max_fraction):
+    for coalition in find_coalitions(covariance, projections[sample], max_fraction, len(rows)):
         scores = rows @ coalition.test * scales - center @ coalition.test
         scores[sample] = coalition.scores
         is_member = (scores > coalition.threshold) & (scales > 0)
