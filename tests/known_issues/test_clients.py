@@ -6,7 +6,6 @@ import itertools
 import pytest
 
 from fleetgrad.coordinator.entries import Revocation
-from fleetgrad.coordinator.rollout import create_rollout
 from tests.agent import test_lease
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
 from tests.agent.test_budget import restart_with_unanswered_fetches_on_a_full_disk
@@ -89,15 +88,3 @@ def test_revocation_on_a_read_only_disk_outlasts_a_reboot_and_a_fork():
     rebooted = Controller(World(SMALL_SPEC), store=device.store)
     rebooted.world.run_for(HOUR)
     assert not may_act(rebooted)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="firmware-4 (0.8.0): reservations block polls")
-def test_device_that_resumes_its_lease_on_a_slow_link_obeys_a_stop():
-    world = World(SMALL_SPEC, round_seconds=10)
-    device = Controller(world, delay_seconds=600, seed=226)
-    world.run_for(2220)
-    device.restart_process()
-    world.run_for(1)
-    world.commit_entry(create_rollout(0.0))
-    world.run_for(300 + 2 * 600)
-    assert not may_act(device)

@@ -4,6 +4,8 @@ A model tester paused a replica during `keys replace --now`. All 40 submissions 
 
 **Cause.** The returning gateway answers the learners' mirror before its archive has the replacement, and a candidate names only the device's key.
 
-**Open.** No fix was attempted. The fix to try is to put the key's generation in `CandidateQuery`, so that a gateway of another generation returns nothing.
+**Fix.** Each `CandidateQuery`, of the mirror and of a round, has the learner's `key_index`, and a gateway with another one refuses it. Both processes exit when they read a replacement, so that index is the one of the key that they hold.
 
-**Test.** An expected failure in tests/known_issues/test_mirrored_submissions.py.
+**Cost.** A gateway of 0.8.0 ignores the field, so the fix needs every replica upgraded.
+
+**Test.** tests/server/test_outdated_gateway.py

@@ -287,9 +287,12 @@ class Agent:
         if now >= self._poller.next_retired_poll_time:
             self._sender.send_retired_poll(now)
         needs_save = bool(self._sender.transmissions)
-        if now >= self._poller.next_send_time and self._sender.send_poll(now):
-            self._channel.prepaid_poll_count -= 1
-            needs_save |= self._channel.prepaid_poll_count < 0
+        if now >= self._poller.next_send_time:
+            if self._sender.send_poll(now):
+                self._channel.prepaid_poll_count -= 1
+                needs_save |= self._channel.prepaid_poll_count < 0
+            elif self._poller.has_lease(now) and self._poller.is_stop_deadline_missed(now):
+                self._end_lease()
         transmissions, self._sender.transmissions = self._sender.transmissions, []
         if needs_save or now >= self._next_save_time:
             self._save_session(now)
@@ -384,6 +387,12 @@ class Agent:
             self._sync.set_permission(False)
         self._stable.record_permission(False)
         self._save_lease(now)
+
+    def _end_lease(self) -> None:
+        """No stop could reach the device. The next reply can renew the lease."""
+        self._lease.expiry_time = -math.inf
+        if self._persistence is not None:
+            self._persistence.delete_lease()
 
     def _save_lease(self, now: float) -> None:
         if self._persistence is not None:

@@ -2,6 +2,7 @@
 
 Invariant: an online agent starts a pass within `interval_seconds` of sending its last served request. A pass
 tries one replica after another until one serves it, whatever the backoff of fetches and submissions.
+An agent whose byte budget forbids that ends its lease.
 While no replica answers, further polls visit the provisioned addresses that the cluster has retired, because
 it may have been restored there. See journal/decisions/permission-poll.md.
 """
@@ -49,6 +50,8 @@ class Poller:
         self._last_replica_index = -1
         """Of the last request of any kind."""
         self._pass_time = self._attempt_time = self._resume_time = -math.inf
+        self._request_time = -math.inf
+        """Of this process's last request of any kind."""
         self._attempt_count = 0
         """The unanswered requests of the pass."""
         self._urgent_time = math.inf
@@ -99,6 +102,13 @@ class Poller:
         """Return True at the start, and if the agent was offline or suspended when a poll was due."""
         return now > self.next_send_time + _MAX_LATENESS_SECONDS
 
+    def has_lease(self, now: float) -> bool:
+        return now < self._lease.expiry_time
+
+    def is_stop_deadline_missed(self, now: float) -> bool:
+        """Return True if the agent has sent nothing for so long that it could have missed a stop."""
+        return now > self._request_time + self.interval_seconds + _STOP_SECONDS - _MAX_INTERVAL_SECONDS
+
     def choose_replica_index(self) -> int:
         is_failed = self._attempt_count and self._urgent_time == math.inf
         index = (
@@ -116,6 +126,7 @@ class Poller:
         """The reply to any request can be a stop, so a fetch or a submission may replace a poll."""
         if replica_index >= self._link.replica_count:
             return
+        self._request_time = now
         if self._retired_poll_time == math.inf:
             self._retired_poll_time = now + self._link.replica_count * self._link.timeout_seconds
         is_poll = request.fetch is None and request.submission is None

@@ -244,8 +244,11 @@ class Sender:
         request.is_poll &= self._channel.meter.aged_meter is None
         if is_poll and replica_index is None:
             replica_index = self._poller.choose_replica_index()
+        # The limit on restored reservations only shortens a later wait, so it must not delay a stop.
+        is_exempt = budget_share == _POLL_SHARE and self._poller.has_lease(now)
+        byte_limit = math.inf if is_exempt else budget_share * self._byte_budget
         transmission = self._channel.seal_request(
-            request, base, spare_bytes, budget_share * self._byte_budget, is_hedge, now, replica_index
+            request, base, spare_bytes, byte_limit, is_hedge, now, replica_index
         )
         if not is_hedge:
             self.is_over_budget = transmission is None

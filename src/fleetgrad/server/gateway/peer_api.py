@@ -20,6 +20,8 @@ class CandidateQuery(msgspec.Struct, frozen=True):
     """The response may leave out what the pull of this name returned."""
     cursor: str = ""
     """Without a span: the `CURSOR_HEADER` of an earlier response, whose submissions may be left out."""
+    key_index: int | None = None
+    """The learner's `State.key_index`. A worker with another server key refuses. Release 0.8.0 has none."""
 
 
 class GatewayStatus(msgspec.Struct, frozen=True):

@@ -266,6 +266,10 @@ class GatewayService:
 
     async def _serve_candidates(self, request: web.Request) -> web.Response:
         query = msgspec.msgpack.decode(await request.read(), type=CandidateQuery)
+        if query.key_index not in (None, self._follower.state.key_index):
+            raise web.HTTPConflict(
+                reason=f"The worker's server key is not that of key_index={query.key_index}"
+            )
         if query.span is None:
             candidates, cursor = self._gateway.pending.list_new_candidates(
                 query.block_index, self._gateway.scheduler.expects_submissions, query.cursor

@@ -42,7 +42,7 @@ async def fetch_candidates(
 
 
 def _create_query(state: State, pull_id: bytes = b"") -> CandidateQuery:
-    return CandidateQuery(state.slot_span, state.active_block, pull_id)
+    return CandidateQuery(state.slot_span, state.active_block, pull_id, key_index=state.key_index)
 
 
 class CandidateCollector:

@@ -97,9 +97,8 @@ class PendingMirror:
             start_time = time.monotonic()
             if estimate_round_size(state) <= max_round_size:
                 try:
-                    candidates, cursor = await fetch_candidates(
-                        session, url, CandidateQuery(None, state.active_block, cursor=cursor)
-                    )
+                    query = CandidateQuery(None, state.active_block, cursor=cursor, key_index=state.key_index)
+                    candidates, cursor = await fetch_candidates(session, url, query)
                     response_seconds = 0.0 if cursor else time.monotonic() - start_time
                     self.is_reachable[url] = True
                 except FETCH_ERRORS:
