@@ -11,8 +11,8 @@
 | New authorities, the replicas' one cross-signed by its predecessor | Chosen. Two rolling restarts |
 
 With the cross-signed certificate in its chain, a restarted replica is accepted by peers that trust only the old
-authority, so the first two steps merge. The administrators' authority needs no overlap: a command fails over to a
-replica that accepts it. An administrator's certificate is therefore revoked by the first rolling restart.
+authority, so the first two steps merge. I first gave the administrators' authority no overlap, so no command worked before the
+first restart (tools-10). It is now cross-signed too, but a restarted replica trusts only the new one. An administrator's certificate is therefore revoked by the first rolling restart.
 
 Finishing too early loses no data, but cuts a restarted replica off from those that are not rotated. `--finish`
 therefore first connects to each admin port while trusting only the new authority.

@@ -49,4 +49,7 @@ A device that leaves cannot be told from one that is cut off, and both keep acti
 It exits with 1 once no online device is pending, and says how many went offline.
 
 My first version still succeeded after an outage: all devices were offline, and the first to return acknowledged at once. If a round was over 5 minutes late, a command in the next 10 minutes now awaits the devices from before.
-A blocked agent port leaves no such trace in the log. If it was blocked for 10 minutes before the command, and opens during the wait, the first devices can still complete it.
+A blocked agent port leaves no such trace in the log, and a device's next request overwrites the time of its report. But a stopped device keeps the index of its last lease.
+So "online since the command" now begins at the entry after the last lease of any of the command's own devices. That costs one more pass over three columns.
+A device that returns after a rollback or during a ramp gets a new lease, which hides the gap. So a wait that has seen no device online also remembers how many it awaited.
+That alone would miss a port that opens before the first count, and a resumed wait.

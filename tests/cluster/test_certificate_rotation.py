@@ -78,6 +78,18 @@ def test_rotation_revokes_the_old_certificates_while_training_continues(
             shutil.copytree(directory, stolen, dirs_exist_ok=True)
         run_command(directory, "cluster", "rotate-certificates")
         for name in cluster.names:
+            AdminClient(directory, replica_name=name).set_rollout(1.0)  # tools-10 (0.8.0)
+            with pytest.raises(InputError, match=f"{name} presents its old certificate"):
+                run_command(
+                    directory,
+                    "operators",
+                    "add",
+                    "ann",
+                    "--role",
+                    "viewer",
+                    "--output-directory",
+                    tmp_path / "ann",
+                )
             with pytest.raises(InputError, match=f"{name} presents its old certificate"):
                 run_command(directory, "cluster", "rotate-certificates", "--finish")
             deploy_credentials(name)

@@ -1,13 +1,9 @@
 """Open bugs of the admin client and of the job's checks."""
 
-import errno
-from unittest.mock import Mock
-
 import pytest
 
 from fleetgrad.coordinator.job import Job
 from fleetgrad.coordinator.job_inputs import EnvironmentMismatchError, capture_job, load_job
-from fleetgrad.errors import InputError
 from tests.envs.test_code_digests import CONFIG, install_limits  # noqa: F401, because it is a fixture
 from tests.server.operator_harness import ArchiveCluster
 
@@ -32,16 +28,3 @@ def test_spelling_that_no_device_has_takes_no_share(tmp_path, monkeypatch):
     cluster.run_command("rollout", "set", 1)
     cluster.run_command("rollout", "set", 0.5, "--label", "site=north")
     assert [share.labels for share in cluster.archive.state.rollout.label_shares] == [{"site": "North"}]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="members-3 (0.8.0): the check only reads")
-def test_unwritable_output_directory_replaces_no_key(tmp_path, monkeypatch):
-    cluster = ArchiveCluster(tmp_path, monkeypatch)
-    cluster.run_command("agents", "enrol", cluster.write_devices({"a": "north"}))
-    head_index, error = cluster.archive.head_index, OSError(errno.EROFS, "Read-only file system")
-    monkeypatch.setattr("fleetgrad.deployment.provisioning.write_private_file", Mock(side_effect=error))
-    with pytest.raises(InputError, match="cannot write"):
-        cluster.run_command(
-            "agents", "rotate-key", "a", "--public-key", "ab" * 32, "--output-directory", tmp_path / "files"
-        )
-    assert cluster.archive.head_index == head_index

@@ -1,15 +1,12 @@
-"""Open bugs of the write-ahead log's checks, of pruning and of the repository's creation."""
+"""Open bugs of the write-ahead log's checks and of pruning."""
 
 import pytest
 
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.protocol.messages import OutcomeCode
-from fleetgrad.repository.errors import UnreachableRepositoryError
 from fleetgrad.storage.etcd_wal import WalReader
 from tests.cluster.test_etcd_wal import create_entry, encode_segment, write_segment
 from tests.coordinator.harness import SERVER_PRIVATE_KEY
-from tests.repository.stores import MemoryStore
-from tests.repository.test_log import create_empty_repository
 from tests.storage.logs import PARTITION_ROUND_COUNT, commit_round, shorten_partitions
 from tests.storage.pruned_log import PrunedLog
 
@@ -48,23 +45,3 @@ def test_paused_rounds_without_decisions_are_pruned(log):
         commit_round(log.coordinator, is_paused=True)
     log.upload_log()
     assert log.prune_archive()
-
-
-class StoreWithoutNotFound(MemoryStore):
-    """Answers 403 instead of 404 for a missing key."""
-
-    def read_object(self, key):
-        if (data := super().read_object(key)) is None:
-            raise UnreachableRepositoryError(f"403 Forbidden for key={key}")
-        return data
-
-    def has_object(self, key):
-        return self.read_object(key) is not None
-
-
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="outside-13 (0.8.0): creation reads no missing key"
-)
-def test_store_that_forbids_the_read_of_a_missing_key_is_refused():
-    with pytest.raises(UnreachableRepositoryError):
-        create_empty_repository(StoreWithoutNotFound())

@@ -208,3 +208,22 @@ def test_backlog_passes_a_link_on_which_large_writes_time_out():
         with contextlib.suppress(UnreachableRepositoryError):
             uploader.upload_segment(log)
     assert read_entries(repository.store) == log.entries
+
+
+class StoreWithoutNotFound(MemoryStore):
+    """Answers 403 instead of 404 for a missing key."""
+
+    def read_object(self, key):
+        if (data := super().read_object(key)) is None:
+            raise UnreachableRepositoryError(f"403 Forbidden for key={key}")
+        return data
+
+    def has_object(self, key):
+        return self.read_object(key) is not None
+
+
+def test_store_that_forbids_the_read_of_a_missing_key_is_refused():
+    """outside-13 (0.8.0)."""
+    with pytest.raises(UnreachableRepositoryError, match=r"must give status 404.*403 Forbidden"):
+        create_empty_repository(store := StoreWithoutNotFound())
+    assert not store.list_names("")

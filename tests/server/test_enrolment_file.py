@@ -1,9 +1,11 @@
 """An enrolment file changes only the labels that it states."""
 
+import errno
 import json
 
 import pytest
 
+from fleetgrad.agent.store import write_private_file
 from fleetgrad.coordinator.entries import Device, Enrolment
 from fleetgrad.errors import InputError
 from tests.server.operator_harness import ArchiveCluster
@@ -89,3 +91,33 @@ def test_refused_output_directory_commits_no_device_with_its_own_key(tmp_path, m
     with pytest.raises(InputError, match=r"differ only in letter case|is for another device or cluster"):
         cluster.run_command("agents", *arguments, "--output-directory", directory)
     assert cluster.archive.head_index == head_index
+
+
+@pytest.mark.parametrize("command", ["enrol", "rotate-key"])
+@pytest.mark.parametrize("fails_after_commit", [False, True])
+def test_unwritable_output_directory_says_whether_keys_are_enrolled(
+    tmp_path, monkeypatch, command, fails_after_commit
+):
+    """members-3 (0.8.0)."""
+    cluster = ArchiveCluster(tmp_path, monkeypatch)
+    cluster.run_command("agents", "enrol", cluster.write_devices({"a": "north"}))
+    head_index, directory = cluster.archive.head_index, tmp_path / "files"
+    arguments = (
+        [cluster.write_devices({"b": "north"})] if command == "enrol" else ["a", "--public-key", "ab" * 32]
+    )
+    arguments = ["agents", command, *arguments, "--output-directory", directory]
+
+    def write_file(path, data):
+        if not fails_after_commit or cluster.archive.head_index > head_index:
+            raise OSError(errno.EROFS, "Read-only file system")
+        write_private_file(path, data)
+
+    with monkeypatch.context() as patch:
+        patch.setattr("fleetgrad.deployment.provisioning.write_private_file", write_file)
+        with pytest.raises(
+            InputError, match="the keys are enrolled" if fails_after_commit else "cannot write"
+        ):
+            cluster.run_command(*arguments)
+    assert (cluster.archive.head_index > head_index) == fails_after_commit
+    cluster.run_command(*arguments)
+    assert [path.name for path in directory.iterdir()] == ["b.json" if command == "enrol" else "a.json"]

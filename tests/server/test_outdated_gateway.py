@@ -8,9 +8,10 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as LocalServer
 
+from fleetgrad.coordinator.commit import PullCandidates, commit_round, resume_commit
 from fleetgrad.server.learner.candidates import MAX_WAIT_SECONDS, CandidateCollector
 from fleetgrad.server.learner.mirror import PendingMirror
-from tests.coordinator.harness import SERVER_PRIVATE_KEY, Coordinator
+from tests.coordinator.harness import SERVER_PRIVATE_KEY, SLOTS, Coordinator
 from tests.coordinator.key_harness import add_root, replace_key
 from tests.server.harness import await_condition, run_in_background
 from tests.server.test_gateway_service import Worker
@@ -63,3 +64,18 @@ def test_submission_is_applied_only_under_the_current_server_key(tmp_path, uses_
     else:
         candidates = asyncio.run(pull_submission(worker, submission, coordinator.state))
     assert (coordinator.close_round(candidates).step is None) == replaces_key
+
+
+def test_replacement_ends_the_mirror_and_the_attempt_that_precede_it():
+    coordinator = Coordinator(log_format=2)
+    archive, client = coordinator.archive, coordinator.clients[0]
+    add_root(archive, coordinator.commit, SERVER_PRIVATE_KEY)
+    client.submit(client.create_submission())
+    candidates, mirror = coordinator.list_candidates(), PendingMirror(archive, SERVER_PRIVATE_KEY)
+    mirror.add_candidates(archive.state.active_block, candidates)
+    assert mirror.list_candidates(archive.state)
+    attempt = commit_round(archive, coordinator.learner, SLOTS)
+    assert isinstance(resume_commit(attempt, None), PullCandidates)
+    coordinator.gateways = []
+    replace_key(archive, coordinator.commit, SERVER_PRIVATE_KEY)
+    assert (mirror.list_candidates(archive.state), resume_commit(attempt, candidates)) == ([], None)

@@ -4,6 +4,6 @@ A model tester of the fix of tools-4 found it on a read-only mount. `agents rota
 
 **Cause.** `check_files` only reads, and such files are written after the commit.
 
-**Open.** No fix was attempted. The fix to try is to write a temporary file first, and to say after any later failure that the keys are enrolled.
+**Fix.** The check writes and deletes a file first. If a write still fails after the commit, the error says that the keys are enrolled, and a repetition writes the files.
 
-**Test.** An expected failure in tests/known_issues/test_operator_commands.py.
+**Test.** tests/server/test_enrolment_file.py::test_unwritable_output_directory_says_whether_keys_are_enrolled

@@ -4,6 +4,8 @@ A model tester found it. After the rotation, that operator's `rollout set 0` wen
 
 **Cause.** `operators add` copies all trusted authorities, and `--finish` updates only the cluster directory.
 
-**Open.** No fix was attempted. The fix to try is to give an operator only the newest authority.
+**Fix.** An operator gets only the newest authority.
 
-**Test.** An expected failure in tests/known_issues/test_certificate_rotation.py.
+**Cost.** `operators add` is refused while a replica presents its old certificate. Since the fix of tools-10, that replica could serve the addition, and its restart would invalidate the operator.
+
+**Test.** tests/deployment/test_rotation_handshakes.py.

@@ -4,6 +4,7 @@ A model tester found it. Before any replica had restarted, `rollout set 0` exite
 
 **Cause.** `begin_rotation` replaces the administrator's certificate at once, and only replica certificates are cross-signed.
 
-**Open.** No fix was attempted. The fix to try is to cross-sign the administrator's new authority, or to keep the old certificate until `--finish`.
+**Fix.** Until `--finish`, the administrator presents a chain that links its new authority to each earlier one. The new authority keeps the old one's name, by which a running replica, also of 0.8.0, identifies the administrator.
+With a new name, such a replica would answer 403, and the command would not try another. A restarted replica trusts only the new key, so revocation is as early as before.
 
-**Test.** An expected failure in tests/known_issues/test_certificate_rotation.py.
+**Test.** tests/deployment/test_rotation_handshakes.py, and the live rotation in tests/cluster/test_certificate_rotation.py.

@@ -141,7 +141,8 @@ def resume_commit(commit: RoundCommit, action_result: object) -> Action | Round 
 
 
 def _has_same_candidates(pulled: State, state: State) -> bool:
-    return (state.slot_span, state.active_block) == (pulled.slot_span, pulled.active_block)
+    is_same_key = state.key_index == pulled.key_index
+    return is_same_key and (state.slot_span, state.active_block) == (pulled.slot_span, pulled.active_block)
 
 
 def _append_result(

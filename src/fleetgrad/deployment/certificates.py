@@ -100,6 +100,12 @@ def create_authority(common_name: str) -> CertifiedKey:
     return _create_identity(f"{common_name} {secrets.token_hex(4)}", None, [_AUTHORITY_KEY_USAGE])
 
 
+def replace_authority_key(authority: CertifiedKey) -> CertifiedKey:
+    """Return an unrelated authority with the same name. A verifier tells them apart by key identifier."""
+    private_key = ec.generate_private_key(ec.SECP256R1())
+    return _certify_key(private_key, authority.certificate.subject, None, [_AUTHORITY_KEY_USAGE])
+
+
 def cross_sign_authority(authority: CertifiedKey, issuer: CertifiedKey) -> CertifiedKey:
     """Return an intermediate certificate, with which those who trust only `issuer` accept `authority`."""
     return _certify_key(authority.private_key, authority.certificate.subject, issuer, [_AUTHORITY_KEY_USAGE])

@@ -2,7 +2,7 @@
 
 Certificates neither expire nor appear on a revocation list. They are revoked by replacing their authority, in
 two steps. After the first, replicas trust all replica authorities and present a chain that is valid under
-each, so they can restart in any order. The second removes the old ones
+each, as does the administrator, so they can restart in any order. The second removes the old ones
 (journal/decisions/certificate-rotation.md).
 """
 
@@ -20,6 +20,7 @@ from fleetgrad.deployment.certificates import (
     cross_sign_authority,
     issue_administrator_identity,
     issue_replica_identity,
+    replace_authority_key,
 )
 from fleetgrad.errors import InputError
 from fleetgrad.server import tls
@@ -29,6 +30,8 @@ _ADMINISTRATOR = "administrator"
 _REPLICA = "replica"
 _NEXT_REPLICA = "next-replica"
 """Exists only during a rotation. Repeated first steps add `next-replica-1`, `next-replica-2` and so on."""
+_CHAIN_FILE = "chain.pem"
+"""Exists only during a rotation. It links the administrator authority to each of its predecessors."""
 _REPLICA_AUTHORITY_PATTERN = re.compile(rf"{_REPLICA}|{_NEXT_REPLICA}(-\d+)?")
 
 
@@ -54,6 +57,30 @@ def _read_authority(layout: ClusterLayout, name: str) -> CertifiedKey:
 def _create_authority(layout: ClusterLayout, name: str) -> None:
     role = _ADMINISTRATOR if name == _ADMINISTRATOR else _REPLICA
     _write_identity(layout.authority_path / name, create_authority(f"fleetgrad {role}s"))
+
+
+def _read_administrator_chain(layout: ClusterLayout) -> bytes:
+    path = layout.authority_path / _ADMINISTRATOR / _CHAIN_FILE
+    return path.read_bytes() if path.exists() else b""
+
+
+def _replace_administrator_authority(layout: ClusterLayout) -> None:
+    """The name stays, because a replica that has yet to restart identifies the administrator by it."""
+    try:
+        old_authority = _read_authority(layout, _ADMINISTRATOR)
+    except InputError:
+        _create_authority(layout, _ADMINISTRATOR)
+        return
+    authority, directory = replace_authority_key(old_authority), layout.authority_path / _ADMINISTRATOR
+    link = cross_sign_authority(authority, old_authority).encode_certificate()
+    write_file_durably(directory / _CHAIN_FILE, link + _read_administrator_chain(layout))
+    _write_identity(directory, authority)
+
+
+def _remove_administrator_chain(layout: ClusterLayout) -> None:
+    path = get_credentials_path(layout, _ADMINISTRATOR) / tls.CERTIFICATE_FILE
+    write_file_durably(path, path.read_bytes().removesuffix(_read_administrator_chain(layout)))
+    (layout.authority_path / _ADMINISTRATOR / _CHAIN_FILE).unlink(missing_ok=True)
 
 
 def _get_generation(name: str) -> int:
@@ -98,7 +125,8 @@ def write_replica_credentials(layout: ClusterLayout, address: ReplicaEndpoints) 
 
 def _write_all_credentials(layout: ClusterLayout, addresses: Sequence[ReplicaEndpoints]) -> None:
     directory = get_credentials_path(layout, _ADMINISTRATOR)
-    _write_identity(directory, issue_administrator_identity(_read_authority(layout, _ADMINISTRATOR)))
+    identity = issue_administrator_identity(_read_authority(layout, _ADMINISTRATOR))
+    _write_identity(directory, identity, _read_administrator_chain(layout))
     _write_trusted_replica_authorities(directory, _read_replica_authorities(layout))
     for address in addresses:
         write_replica_credentials(layout, address)
@@ -123,7 +151,7 @@ def begin_rotation(layout: ClusterLayout) -> None:
         addresses = load_administrator_config(layout.administrator_config_path).replicas
         _read_replica_authorities(layout)  # a directory without them stays unchanged
         generation = _get_generation(_list_replica_authorities(layout)[-1]) + 1
-        _create_authority(layout, _ADMINISTRATOR)
+        _replace_administrator_authority(layout)
         _create_authority(layout, f"{_NEXT_REPLICA}-{generation}" if generation else _NEXT_REPLICA)
         _write_all_credentials(layout, addresses)
 
@@ -164,6 +192,7 @@ def finish_rotation(layout: ClusterLayout, skipped_names: Collection[str] = ()) 
                 raise InputError(f"{address.name} {error}; {advice}")
         for name in (_ADMINISTRATOR, *replica_names):
             _write_trusted_replica_authorities(get_credentials_path(layout, name), [authority])
+        _remove_administrator_chain(layout)
         _remove_old_authorities(layout, newest_name)
 
 

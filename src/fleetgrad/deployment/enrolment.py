@@ -286,7 +286,7 @@ def enrol_from_file(
             for names in keyed_name_file.iterate_segments():
                 provisioner.set_aside_invalid_files(names)
             for own_keys in own_key_file.iterate_segments():  # no key is lost if this is interrupted
-                provisioner.provision_devices(list(own_keys), own_keys)
+                provisioner.write_enrolled_files(own_keys)
     updated_count = min(updated_count, changed_count)  # a concurrent run may have made the same changes
     return EnrolmentReport(
         device_count=spool.device_count,
@@ -333,4 +333,4 @@ def rotate_device_key(
         )
         if provisioner and own_public_key:
             provisioner.set_aside_invalid_files([name])
-            provisioner.provision_devices([name], {name: own_public_key})
+            provisioner.write_enrolled_files({name: own_public_key})

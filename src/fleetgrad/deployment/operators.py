@@ -4,6 +4,7 @@ import contextlib
 import hashlib
 import re
 import shutil
+import ssl
 from pathlib import Path
 
 import msgspec
@@ -39,7 +40,9 @@ def _read_certificate(client: AdminClient, output_directory: Path, name: str) ->
         return None
     with contextlib.suppress(OSError, ValueError):
         owner_name, certificate = read_operator_certificate(directory)
-        if owner_name == name and _read_authorities(directory) == _read_authorities(client.credentials_path):
+        if owner_name == name and _read_newest_authority(directory) == _read_newest_authority(
+            client.credentials_path
+        ):
             return certificate
     raise InputError(
         f"output_directory={output_directory} is not empty, and is not that of operator={name!r} in this "
@@ -47,13 +50,36 @@ def _read_certificate(client: AdminClient, output_directory: Path, name: str) ->
     )
 
 
-def _read_authorities(credentials_directory: Path) -> bytes:
-    return (credentials_directory / tls.REPLICA_AUTHORITY_FILE).read_bytes()
+def _read_authorities(credentials_directory: Path) -> list[bytes]:
+    """Return the PEM certificates, oldest first. There are several only during a rotation."""
+    data = (credentials_directory / tls.REPLICA_AUTHORITY_FILE).read_bytes()
+    return [certificate.public_bytes(Encoding.PEM) for certificate in x509.load_pem_x509_certificates(data)]
+
+
+def _read_newest_authority(credentials_directory: Path) -> bytes:
+    """An operator trusts only this one, because no later step of a rotation updates their directory."""
+    return _read_authorities(credentials_directory)[-1]
+
+
+def _check_replicas_have_restarted(client: AdminClient) -> None:
+    """A replica with its old certificate would add an operator that its restart invalidates."""
+    *old_authorities, authority = _read_authorities(client.credentials_path)
+    for replica in client.replicas if old_authorities else ():
+        with contextlib.suppress(OSError):
+            try:
+                tls.verify_server_certificate(replica.host, replica.admin_port, authority.decode())
+            except ssl.SSLCertVerificationError as error:
+                raise InputError(
+                    f"{replica.name} presents its old certificate; copy its credentials and restart it "
+                    "before you add an operator"
+                ) from error
 
 
 def _write_directory(client: AdminClient, output_directory: Path, name: str) -> bytes:
     identity, directory = create_operator_identity(name), output_directory / _CREDENTIALS_DIRECTORY
-    write_file_durably(directory / tls.REPLICA_AUTHORITY_FILE, _read_authorities(client.credentials_path))
+    write_file_durably(
+        directory / tls.REPLICA_AUTHORITY_FILE, _read_newest_authority(client.credentials_path)
+    )
     write_file_durably(directory / tls.CERTIFICATE_FILE, identity.encode_certificate())
     write_file_durably(directory / tls.PRIVATE_KEY_FILE, identity.encode_private_key())
     config = AdministratorConfig(tuple(client.fetch_replicas()))
@@ -73,6 +99,7 @@ def add_operator(
         raise InputError(f"name={name!r} must have 1 to 40 letters, digits or the characters . _ @ + -")
     if not 0 < valid_days <= api.MAX_VALID_DAYS:
         raise InputError(f"valid_days={valid_days} must be above 0 and at most {api.MAX_VALID_DAYS}")
+    _check_replicas_have_restarted(client)
     write_id = client.create_write_id()
     try:
         create_directory_durably(output_directory)

@@ -29,6 +29,7 @@ from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.files import create_directory_durably, lock_directory
 
 _WRITER_THREAD_COUNT = 8
+_PROBE_FILE = ".write-probe"
 _MAX_STEM_LENGTH = 245
 """A file name has at most 255 bytes, and the staging file of `<stem>.json` adds 10."""
 _SHORT_STEM_LENGTH = 200
@@ -159,6 +160,18 @@ class Provisioner:
         _check_letter_case(names)
         for name in names:
             self._read_file(name)
+        if names:
+            write_private_file(path := self._output_directory / _PROBE_FILE, b"\n")
+            path.unlink()
+
+    def write_enrolled_files(self, own_public_keys: Mapping[str, bytes]) -> None:
+        try:
+            self.provision_devices(list(own_public_keys), own_public_keys)
+        except OSError as error:
+            raise InputError(
+                "the keys are enrolled, but their files are not all in "
+                f"output_directory={self._output_directory}: {error}; repeat the command"
+            ) from error
 
     def check_no_key_was_lost(self, names: list[str]) -> None:
         """Refuse to generate a key for a device that may have one from an enrolment that a restore undid."""

@@ -37,6 +37,7 @@ from fleetgrad.repository.stores import Store
 
 _PREFETCH_COUNT = 16
 _MAX_DAMAGED_COUNT = 16
+_ABSENT_KEY = f"{LOG_PREFIX}/absent"
 
 
 def _read_descriptor(store: Store) -> Descriptor:
@@ -281,7 +282,13 @@ def create_repository(
         secrets.server_private_key, recovery_public_key + (seed or os.urandom(32))
     )
     repository = Repository(store, data_key, recovery_public_key)
-    if not (names := store.list_names("")):
+    names = store.list_names("")
+    try:
+        store.has_object(_ABSENT_KEY)
+    except UnreachableRepositoryError as error:
+        message = f"the read of a missing object must give status 404, which ends the log: {error}"
+        raise UnreachableRepositoryError(message) from error
+    if not names:
         sealed_data_key = keys.seal_secret(data_key, recovery_public_key)
         descriptor = Descriptor(FORMAT_VERSION, repository.repository_id, sealed_data_key)
         descriptor = msgspec.structs.replace(descriptor, checksum=descriptor.compute_checksum())

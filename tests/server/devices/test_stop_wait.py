@@ -99,17 +99,38 @@ def test_silence_after_the_command_is_no_success(fleet, timeout_seconds, ramp_se
         fleet.wait_for_stop(index, {}, timeout_seconds)
 
 
-def test_devices_that_were_offline_before_are_not_awaited_unless_all_were(fleet):
+def pass_rounds(fleet, online_indexes):
+    """Rounds continue for 700 s."""
     for _ in range(7):
-        fleet.coordinator.now += 100
+        fleet.coordinator.now += 70
+        fleet.poll_devices(online_indexes)
         fleet.pass_time(40)
+
+
+def test_devices_that_were_offline_before_are_not_awaited(fleet):
+    pass_rounds(fleet, [0])
     index = fleet.set_share(0.0)
-    with pytest.raises(FleetgradError, match="24 offline devices may still act"):
-        fleet.wait_for_stop(index, {}, None)
     fleet.poll_devices([0])
     assert fleet.wait_for_stop(index, {}).offline_unstopped_count == 23
     fleet.coordinator.now += 700
     assert fleet.wait_for_stop(index, {}).offline_stopped_count == 1
+
+
+@pytest.mark.parametrize("command", ["fleet", "label", "revocation"])
+def test_first_device_after_a_blocked_port_is_no_success(fleet, command):
+    """review-4 (0.8.0). With a label or a revocation, other devices stay online."""
+    pass_rounds(fleet, SOUTH if command != "fleet" else ())
+    if command == "revocation":
+        fleet.coordinator.commit(Revocation(list(range(1, 21))))
+    else:
+        fleet.set_share(0.0, labels={"group": "north"} if command == "label" else {})
+    with pytest.raises(FleetgradError, match=r"2[04] offline devices may still act"):
+        fleet.wait_for_stop(timeout_seconds=None)
+    fleet.poll_devices([0])
+    with pytest.raises(FleetgradError, match=r"1 of 1 online .* (19|23) devices went offline"):
+        fleet.wait_for_stop()
+    fleet.poll_devices(range(24))
+    assert fleet.wait_for_stop().stopped_count in (20, 24)
 
 
 @pytest.mark.parametrize("ramp_seconds", [0, 600])
@@ -254,3 +275,12 @@ def test_acknowledgements_of_a_command_between_two_spellings_do_not_count(fleet)
     fleet.poll_devices(range(19))
     with pytest.raises(FleetgradError, match="0 of 1 online devices"):
         stop_wait.wait_for_stop(fleet, 0.95, 0, first_index, {"group": "north"}, last_index)
+
+
+def test_wait_for_a_rollback_outlasts_the_first_devices_after_a_blocked_port(fleet, monkeypatch):
+    """review-4 (0.8.0)."""
+    pass_rounds(fleet, ())
+    fleet.commit_commands("rollback")
+    returning_indexes = iter([[0], range(1, 12), range(12, 24)])
+    monkeypatch.setattr(time, "sleep", lambda _: fleet.poll_devices(next(returning_indexes)))
+    assert fleet.wait_for_stop(timeout_seconds=3600).stopped_count == 24

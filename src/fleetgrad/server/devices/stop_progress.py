@@ -12,11 +12,39 @@ import numpy as np
 
 from fleetgrad.arrays import BoolArray
 from fleetgrad.coordinator.stops import FIRST_POLL_RELEASE
+from fleetgrad.server.devices.columns import map_chunks
 from fleetgrad.server.devices.commands import StopSelection
 from fleetgrad.server.devices.labels import match_labels
 from fleetgrad.server.devices.leases import DeviceStates, TableView
+from fleetgrad.storage.archive import Archive
 
 _MIN_POLL_RELEASE = int.from_bytes(FIRST_POLL_RELEASE)
+
+
+def _is_own_device(view: TableView, rows: slice, command_index: int) -> BoolArray:
+    columns = view.permissions.columns
+    return np.asarray(
+        (columns["previous_command_index"][rows] == command_index)
+        | (columns["last_command_index"][rows] == command_index)
+    )
+
+
+def find_contact_time(archive: Archive, view: TableView, command_index: int, command_time: float) -> float:
+    """Return a time, at most `command_time`, that closely follows the last lease of the command's devices.
+
+    The devices that were online then are awaited, also if a blocked port has since made all of them offline.
+    """
+    log = view.permissions.log
+
+    def find_grant_index(rows: slice) -> int:
+        is_own = command_index == log.rollback_index or _is_own_device(view, rows, command_index)
+        return int((view.records["grant_index"][rows] * is_own).max(initial=0))
+
+    grant_index = max(map_chunks(find_grant_index, 1, log.device_count + 1), default=0)
+    next_index = max(grant_index + 1, archive.first_index)
+    if not grant_index or next_index >= min(command_index, archive.head_index + 1):
+        return command_time
+    return min(archive.entries.read_entry(next_index).unix_time, command_time)
 
 
 def _select_devices(
@@ -26,7 +54,7 @@ def _select_devices(
     columns, (first_index, labels, last_index) = view.permissions.columns, selection
     has_labels = match_labels(view.permissions.list_label_hashes(rows), rows.stop - rows.start, labels or {})
     previous_indexes, last_indexes = (columns[f"{name}_command_index"][rows] for name in ("previous", "last"))
-    is_own = (previous_indexes == first_index) | (last_indexes == first_index)
+    is_own = _is_own_device(view, rows, first_index)
     may_be_awaited = previous_indexes > first_index  # later commands displaced it
     may_be_awaited |= (last_indexes > first_index) & (last_indexes <= last_index)  # one between its entries
     if labels is not None:
@@ -45,7 +73,7 @@ def _select_devices(
 def count_devices(
     view: TableView, rows: slice, states: DeviceStates, selection: StopSelection, unix_time: float
 ) -> dict[str, int]:
-    """Return the counts of `StopProgress` for the command at `unix_time`."""
+    """Return the counts of `StopProgress` for the command. `unix_time` is its `find_contact_time`."""
     log, columns, records = view.permissions.log, view.permissions.columns, view.records
     start_time, end_time = log.outage_times
     if start_time < unix_time < end_time + view.unix_time - view.min_polling_time:

@@ -22,7 +22,7 @@ from fleetgrad.server.devices.commands import StopSelection
 from fleetgrad.server.devices.labels import HashIndex, Label, hash_label
 from fleetgrad.server.devices.leases import MIN_ROLLOUT_RELEASE, DeviceStates, TableView, classify_devices
 from fleetgrad.server.devices.shares import list_shares
-from fleetgrad.server.devices.stop_progress import count_devices
+from fleetgrad.server.devices.stop_progress import count_devices, find_contact_time
 from fleetgrad.storage.archive import Archive
 
 _MAX_RELEASE_COUNT = 20
@@ -179,6 +179,7 @@ def summarize_rollout(
     selection, stop_counts = selection or log.stop, Counter[str]()
     stable_policy, group_counts = archive.state.stable_policy, np.zeros(len(PolicyGroup), np.int64)
     lock, has_stop = threading.Lock(), selection.entry_index > 0
+    contact_time = find_contact_time(archive, view, selection.entry_index, stop_time) if has_stop else 0.0
 
     def count_chunk(rows: slice) -> None:
         kinds = _encode_kinds(states := classify_devices(view, rows), view.records["policy_group"][rows])
@@ -191,7 +192,7 @@ def summarize_rollout(
         values = np.maximum(view.records["release"][rows], MIN_ROLLOUT_RELEASE - 1)
         values = np.maximum(values, np.uint32(_NO_RELEASE) * (view.records["report_index"][rows] == 0))
         values, counts = np.unique(values[kinds != _OMITTED_KIND], return_counts=True)
-        chunk_stop_counts = count_devices(view, rows, states, selection, stop_time) if has_stop else {}
+        chunk_stop_counts = count_devices(view, rows, states, selection, contact_time) if has_stop else {}
         with lock:
             share_counts[:] += chunk_share_counts
             label_counts[:] += chunk_label_counts

@@ -170,7 +170,7 @@ class CandidateCollector:
     async def _fetch_new_candidates(self, url: str, query: CandidateQuery) -> list[Candidate]:
         """Return the worker's early candidates for the same slots and block, and those that followed."""
         early_query, candidates = self._early_responses.pop(url, (query, []))
-        if candidates and (early_query.span, early_query.block_index) == (query.span, query.block_index):
+        if candidates and msgspec.structs.replace(early_query, pull_id=query.pull_id) == query:
             query = msgspec.structs.replace(query, omits_pull_id=early_query.pull_id)
         else:
             candidates = []

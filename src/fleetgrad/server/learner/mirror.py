@@ -44,7 +44,7 @@ class PendingMirror:
         self._slots = open_secrets(archive.state, server_private_key).create_slot_assigner()
         self._candidates: dict[tuple[int, int], Candidate] = {}
         self._block_index = archive.state.active_block
-        self._pruned_index = archive.head_index
+        self._pruned_index, self._key_index = archive.head_index, archive.state.key_index
         self.is_reachable: dict[str, bool] = {}
         """By gateway URL: whether its last poll succeeded."""
         self._response_seconds: dict[str, deque[float]] = defaultdict(
@@ -81,7 +81,7 @@ class PendingMirror:
 
     def list_candidates(self, state: State, pulled: Iterable[Candidate] = ()) -> list[Candidate]:
         """Return those with a slot in the open span, except `pulled`. `compute_round` drops decided keys."""
-        if state.active_block != self._block_index:
+        if (state.active_block, state.key_index) != (self._block_index, self._key_index):
             return []
         pulled_keys = {(candidate.agent_index, candidate.sequence) for candidate in pulled}
         candidates = [candidate for key, candidate in self._candidates.items() if key not in pulled_keys]
@@ -97,7 +97,7 @@ class PendingMirror:
             start_time = time.monotonic()
             if estimate_round_size(state) <= max_round_size:
                 try:
-                    query = CandidateQuery(None, state.active_block, cursor=cursor, key_index=state.key_index)
+                    query = CandidateQuery(None, state.active_block, cursor=cursor, key_index=self._key_index)
                     candidates, cursor = await fetch_candidates(session, url, query)
                     response_seconds = 0.0 if cursor else time.monotonic() - start_time
                     self.is_reachable[url] = True
