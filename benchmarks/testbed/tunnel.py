@@ -28,6 +28,12 @@ _TUNSETIFF, _IFF_TUN, _IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 _STOP_CHECK_INTERVAL_SECONDS = 0.2
 
 
+def open_tun_device(name: str) -> int:
+    descriptor = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(descriptor, _TUNSETIFF, struct.pack("16sH", name.encode(), _IFF_TUN | _IFF_NO_PI))
+    return descriptor
+
+
 @dataclass
 class TunnelLink:
     host: str
@@ -47,10 +53,7 @@ class Tunnel:
         self._scheduler = sched.scheduler()
         self._is_stopping = threading.Event()
         self._thread = threading.Thread(target=self._relay_packets, daemon=True)
-        self._descriptor = os.open("/dev/net/tun", os.O_RDWR)
-        fcntl.ioctl(
-            self._descriptor, _TUNSETIFF, struct.pack("16sH", _DEVICE_NAME.encode(), _IFF_TUN | _IFF_NO_PI)
-        )
+        self._descriptor = open_tun_device(_DEVICE_NAME)
         for command in (
             "link set dev lo up",
             f"link set dev {_DEVICE_NAME} mtu {_MTU} addrgenmode none",
