@@ -15,6 +15,7 @@ from fleetgrad.server.heartbeat import send_heartbeats
 from fleetgrad.server.repository_contact import RepositoryContact
 from fleetgrad.server.runtime import create_argument_parser, run_process
 from fleetgrad.server.server_keys import exit_at_replacement, get_key_table_path, wait_for_current_key
+from fleetgrad.server.worker_channels import open_inherited_channels
 
 
 async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
@@ -28,7 +29,8 @@ async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
 
     async with open_commit_log(config) as log, contextlib.AsyncExitStack() as cleanup:
         private_key = await wait_for_current_key(config, follower)
-        service = GatewayService(follower, log, private_key, contacts, config.cluster_id)
+        channels = open_inherited_channels()
+        service = GatewayService(follower, log, private_key, contacts, config.cluster_id, channels)
         cleanup.callback(close_run)
         exit_at_replacement(follower, close_run)
         table_path = get_key_table_path(config, follower.state.keys.current if follower.state.keys else None)

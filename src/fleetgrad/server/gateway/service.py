@@ -21,6 +21,7 @@ from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.devices.contact_ring import ContactWriter
 from fleetgrad.server.follower import POLL_SECONDS, ArchiveFollower
 from fleetgrad.server.gateway.admission import AdmissionQueue
+from fleetgrad.server.gateway.confirmer import HeadConfirmer
 from fleetgrad.server.gateway.fair_queue import FairQueue
 from fleetgrad.server.gateway.peer_api import (
     CANDIDATES_PATH,
@@ -30,15 +31,28 @@ from fleetgrad.server.gateway.peer_api import (
     GatewayStatus,
 )
 from fleetgrad.server.gateway.time_slice import RowTimer, count_slice_rows
-from fleetgrad.server.pacing import MAX_REQUEST_DELAY_SECONDS, extend_if_starved, wait_for_next_poll
+from fleetgrad.server.pacing import (
+    MAX_REQUEST_DELAY_SECONDS,
+    detect_starvation,
+    extend_if_starved,
+    wait_for_next_poll,
+)
 from fleetgrad.server.timeline import log_phase
-from fleetgrad.storage.commit_log import CommitLog, EtcdError
+from fleetgrad.server.worker_channels import Channels
+from fleetgrad.storage.commit_log import CommitLog
 
 CONFIRMATION_INTERVAL_SECONDS = 0.06
 """Each confirmation is a synced write on a majority of replicas, so requests share them. A request waits for
 up to this long and one confirmation (journal/decisions/confirmation-interval.md)."""
 MIN_CONFIRMATION_INTERVAL_SECONDS = 0.025
 """The limit to which a scaled clock shortens the interval."""
+_TARGET_WAIT_SECONDS = 0.1
+"""Far from etcd's leader, the interval is divided until it and one confirmation fit this. Each batch has a
+fixed cost, which limits the divisor (journal/decisions/shared-confirmations.md)."""
+_MAX_INTERVAL_DIVISOR = 3
+_LATE_ROUND_TRIP_COUNT = 2
+_TIMER_ERROR_SECONDS = 0.002
+"""The event loop rounds to milliseconds, so a sleep can end early."""
 IDLE_CONFIRMATION_INTERVAL_SECONDS = 0.5
 """Without requests, confirmations continue, so that waiting exchanges learn of a lost majority."""
 QUORUM_TIMEOUT_SECONDS = 1.5
@@ -65,9 +79,10 @@ class GatewayService:
         server_private_key: bytes,
         contacts: ContactWriter,
         cluster_id: str,
+        channels: Channels | None = None,
     ) -> None:
         self._follower = follower
-        self._log = log
+        self._confirmer = HeadConfirmer(log, channels or {}, QUORUM_TIMEOUT_SECONDS)
         self.may_grant_leases: Callable[[State], bool] = lambda state: not state.fence_reason
         self.is_lease_undecided: Callable[[State], bool] = lambda state: False
         self._gateway = Gateway(follower.archive, server_private_key, cluster_id)
@@ -120,7 +135,8 @@ class GatewayService:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self.admission.admit_arrivals())
             tasks.create_task(self._follow_archive())
-            tasks.create_task(self._confirm_batches())
+            tasks.create_task(self._confirmer.serve_confirmations())
+            tasks.create_task(self._confirm_batches(tasks))
             tasks.create_task(self._serve_queue())
             tasks.create_task(self._answer_due_exchanges())
 
@@ -167,20 +183,41 @@ class GatewayService:
             self._queue.add_exchanges(batch.select_rows(is_queued), now)
         return others
 
-    async def _confirm_batches(self) -> None:
-        interval_seconds = max(
+    def _choose_interval_seconds(self) -> float:
+        spare_seconds = _TARGET_WAIT_SECONDS - self._confirmer.round_trip_seconds
+        divisor = min(
+            math.ceil(CONFIRMATION_INTERVAL_SECONDS / max(spare_seconds, 0.001)), _MAX_INTERVAL_DIVISOR
+        )
+        scaled_seconds = max(
             CONFIRMATION_INTERVAL_SECONDS / max(self._time_scale, 1), MIN_CONFIRMATION_INTERVAL_SECONDS
         )
+        seconds = min(scaled_seconds, CONFIRMATION_INTERVAL_SECONDS / divisor)
+        return extend_if_starved(seconds, MAX_REQUEST_DELAY_SECONDS)
+
+    async def _wait_for_late_batches(self, start_times: dict[asyncio.Task[None], float]) -> None:
+        """Batches overlap only to cover a round trip. In a stall or an overload, more would only add work."""
+        may_overlap = self._refusal_reason is None and not detect_starvation()
+        max_seconds = _LATE_ROUND_TRIP_COUNT * self._confirmer.round_trip_seconds * may_overlap
+        for task, start_time in list(start_times.items()):
+            if not task.done() and time.monotonic() - start_time >= max_seconds:
+                await asyncio.wait([task])
+            if task.done():
+                del start_times[task]
+
+    async def _confirm_batches(self, tasks: asyncio.TaskGroup) -> None:
+        start_times: dict[asyncio.Task[None], float] = {}
         while True:
-            next_start_time = time.monotonic() + extend_if_starved(
-                interval_seconds, MAX_REQUEST_DELAY_SECONDS
-            )
+            now, interval_seconds = time.monotonic(), self._choose_interval_seconds()
+            # All workers of a replica start at multiples of the interval, so that they share a confirmation.
+            next_start_time = ((now + _TIMER_ERROR_SECONDS) // interval_seconds + 1) * interval_seconds
             self.admission.next_confirmation_time = next_start_time
             self._has_requests.clear()
-            await self._serve_batch()
-            await asyncio.sleep(next_start_time - time.monotonic())
+            start_times[tasks.create_task(self._serve_batch())] = now
+            await asyncio.sleep(next_start_time - now)
+            self.admission.next_confirmation_time = 0.0
+            await self._wait_for_late_batches(start_times)
             self.admission.admit_next_batch()
-            if self._refusal_reason is None:
+            if self._refusal_reason is None and not self._has_requests.is_set():
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(extend_if_starved(IDLE_CONFIRMATION_INTERVAL_SECONDS)):
                         await self._has_requests.wait()
@@ -231,9 +268,7 @@ class GatewayService:
 
     async def _synchronize_archive(self) -> RefusalReason | None:
         """Bring the archive to a head that a majority confirms, or return why that failed."""
-        try:
-            head_index = await self._log.confirm_head(QUORUM_TIMEOUT_SECONDS)
-        except EtcdError:
+        if (head_index := await self._confirmer.confirm_head()) is None:
             return RefusalReason.NO_QUORUM
         is_current = await self._follower.wait_for_index(head_index, ARCHIVE_TIMEOUT_SECONDS)
         can_answer = is_current and not self.is_lease_undecided(self._follower.state)

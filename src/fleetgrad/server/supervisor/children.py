@@ -12,6 +12,7 @@ from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.archiver.client import DAMAGED_ARCHIVE_EXIT_CODE, ArchiveStatus, get_replacement_path
 from fleetgrad.server.pacing import MAX_OBSERVATION_DELAY_SECONDS, wait_for_next_poll
 from fleetgrad.server.supervisor.processes import MonitoredProcess, build_module_command
+from fleetgrad.server.worker_channels import create_channels
 
 _POLL_SECONDS = 0.1
 _ENVIRONMENTS = {
@@ -54,7 +55,8 @@ class Services:
         self._config_path = config_path
         reader_arguments = {} if storage_only else _list_reader_arguments(config)
         self._arguments = {"archiver": ["fleetgrad.server.archiver"], **reader_arguments}
-        self.processes = [MonitoredProcess(name, lock_descriptor) for name in self._arguments]
+        channels = {f"gateway-{i}": c for i, c in enumerate(create_channels(config.gateway_worker_count))}
+        self.processes = [MonitoredProcess(n, lock_descriptor, channels.get(n)) for n in self._arguments]
         self._archiver, *self._readers = self.processes
         self._archive_inodes: dict[str, int] = {}
         """Of the files that the readers use. Empty until they may start."""

@@ -14,6 +14,7 @@ from msgspec.structs import replace
 
 from fleetgrad.server.heartbeat import DESCRIPTOR_VARIABLE, HANG_TIMEOUT_SECONDS, HeartbeatMonitor
 from fleetgrad.server.supervisor.reports import ProcessReport
+from fleetgrad.server.worker_channels import CHANNELS_VARIABLE, Channels, encode_channels
 
 PROCESS_NAME_VARIABLE = "FLEETGRAD_PROCESS"
 
@@ -114,8 +115,10 @@ class ChildProcess:
 class MonitoredProcess(ChildProcess):
     """A child process that sends heartbeats."""
 
-    def __init__(self, name: str, lock_descriptor: int) -> None:
+    def __init__(self, name: str, lock_descriptor: int, channels: Channels | None = None) -> None:
         super().__init__(name, lock_descriptor)
+        self._channels = channels or {}
+        self._inherited_descriptors += [channel.fileno() for channel in self._channels.values()]
         self.monitor = HeartbeatMonitor()
         self._inherited_descriptors.append(self.monitor.sender.fileno())
         self._start_timeout_seconds = HANG_TIMEOUT_SECONDS
@@ -130,6 +133,7 @@ class MonitoredProcess(ChildProcess):
     def start(self, command: Sequence[str], environment: Mapping[str, str]) -> None:
         self._follows_hang, self._is_killed = self._is_killed, False
         self.monitor.reset_state(self._start_timeout_seconds)
+        environment = {**environment, CHANNELS_VARIABLE: encode_channels(self._channels)}
         super().start(command, {**environment, DESCRIPTOR_VARIABLE: str(self.monitor.sender.fileno())})
 
     def kill_if_hung(self) -> None:
