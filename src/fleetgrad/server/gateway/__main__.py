@@ -42,8 +42,9 @@ async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
         udp_transport = UdpListener(config.listen_host, address.agent_udp_port)
         cleanup.callback(udp_transport.close)
         service.responder.transmit_replies = udp_transport.transmit_replies
-        service.admission.read_datagrams = udp_transport.read_datagrams
-        http_transport = HttpListener(service.admission.receive_datagram, raise_connection_limit())
+        admission = service.admission
+        admission.read_datagrams = udp_transport.read_datagrams
+        http_transport = HttpListener(admission.receive_datagram, raise_connection_limit())
         async with (
             serve_internal_routes(config, address.gateway_ports[worker_index], service.list_peer_routes()),
             asyncio.TaskGroup() as tasks,
@@ -51,7 +52,11 @@ async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
             tasks.create_task(send_heartbeats())
             tasks.create_task(service.serve_batches())
             tasks.create_task(deriver.derive_keys())
-            tasks.create_task(udp_transport.serve_datagrams(service.admission.receive_batch))
+            tasks.create_task(
+                udp_transport.serve_datagrams(
+                    admission.receive_batch, lambda: admission.has_scheduled_admission
+                )
+            )
             tasks.create_task(http_transport.serve_connections(config.listen_host, address.agent_http_port))
 
 

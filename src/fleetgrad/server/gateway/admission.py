@@ -102,7 +102,7 @@ class AdmissionQueue:
         self.read_datagrams: Callable[[], tuple[list[bytes], Rows, Rows]] | None = None
         """Returns the socket's datagrams. Each admission calls it, so the listener's pause delays nothing."""
         self.next_confirmation_time = 0.0
-        """On the monotonic clock. The caller of `admit_next_batch` keeps it current."""
+        """On the monotonic clock. Whoever sets it calls `admit_next_batch` then, or after a late confirmation."""
         gateway.intake.defer_unauthenticated = lambda batch, keys: self._defer_unknown(batch, keys.tolist())
 
     def __len__(self) -> int:
@@ -111,7 +111,20 @@ class AdmissionQueue:
     def receive_datagram(self, datagram: bytes, host: str, send: Send, has_connection: bool) -> None:
         self._gateway.counters["bytes_received"] += len(datagram)
         self._single_arrivals.append(Arrival(datagram, host, send, self._get_time(), has_connection))
-        self._has_arrivals.set()
+        self._request_admission()
+
+    @property
+    def has_scheduled_admission(self) -> bool:
+        return time.monotonic() < self.next_confirmation_time
+
+    @property
+    def _is_due(self) -> bool:
+        is_large = len(self) >= _MIN_EARLY_BATCH_SIZE
+        return is_large or bool(self._first_contacts) or not self.has_scheduled_admission
+
+    def _request_admission(self) -> None:
+        if len(self) and self._is_due:
+            self._has_arrivals.set()
 
     @property
     def _is_full(self) -> bool:
@@ -121,18 +134,17 @@ class AdmissionQueue:
         if datagrams:
             self._gateway.counters["bytes_received"] += sum(map(len, datagrams))
             self._arrivals.add_batch(create_routed_arrivals(datagrams, routes, hosts, self._get_time()))
-            self._has_arrivals.set()
 
     async def receive_batch(self, datagrams: list[bytes], routes: Rows, hosts: Rows) -> None:
         self._add_datagrams(datagrams, routes, hosts)
+        self._request_admission()
         while self._is_full:
             await asyncio.sleep(SLICE_SECONDS)
 
     async def admit_arrivals(self) -> None:
         while True:
             await self._has_arrivals.wait()
-            is_due = time.monotonic() >= self.next_confirmation_time or len(self) >= _MIN_EARLY_BATCH_SIZE
-            if is_due := is_due or bool(self._first_contacts):
+            if is_due := self._is_due:
                 self._admit_batches(self._take_known_arrivals() + self._load_first_contacts())
             if not len(self):
                 self._has_arrivals.clear()
@@ -145,6 +157,7 @@ class AdmissionQueue:
         self._admit_batches(
             self._take_known_arrivals() + ([] if has_backlog else self._load_first_contacts())
         )
+        self._request_admission()
 
     def _admit_batches(self, batches: list[Arrivals]) -> None:
         if batches := list(filter(None, batches)):

@@ -17,6 +17,9 @@ _MIN_COLLECTION_SECONDS, _MAX_COLLECTION_SECONDS = 0.002, 0.02
 _BURST_BYTES_PER_SECOND = 400e6
 """The pause ends before this rate fills the buffer. Linux charges 0.8 to 2.3 KB for each datagram."""
 _MAX_EXTENSION_SECONDS = 0.04
+_MAX_UNREAD_BYTES = 128 << 10
+_SO_MEMINFO = 55
+"""Linux's value. Its first field is the memory of the socket's unread datagrams."""
 _IP_PKTINFO = 8
 """Linux's value. The `socket` module has it only from Python 3.12."""
 
@@ -53,10 +56,26 @@ class UdpListener:
         """The next call overwrites the routes and hosts."""
         return self._buffer.receive_datagrams(self._socket.fileno())
 
-    async def serve_datagrams(self, receive: ReceiveBatch) -> None:
-        fill_seconds = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF) / _BURST_BYTES_PER_SECOND
+    def _has_few_datagrams(self, max_bytes: float) -> bool:
+        try:
+            return 0 < self._socket.getsockopt(socket.SOL_SOCKET, _SO_MEMINFO) <= max_bytes
+        except OSError:  # gVisor lacks the option
+            return False
+
+    async def serve_datagrams(
+        self, receive: ReceiveBatch, is_read_scheduled: Callable[[], bool] = lambda: False
+    ) -> None:
+        """While `is_read_scheduled`, a few datagrams stay in the socket for the caller of `read_datagrams`."""
+        buffer_bytes = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+        fill_seconds, max_unread_bytes = (
+            buffer_bytes / _BURST_BYTES_PER_SECOND,
+            min(buffer_bytes / 8, _MAX_UNREAD_BYTES),
+        )
         pause_seconds = min(max(fill_seconds, _MIN_COLLECTION_SECONDS), _MAX_COLLECTION_SECONDS)
         while True:
+            if is_read_scheduled() and self._has_few_datagrams(max_unread_bytes):
+                await wait_for_next_poll(pause_seconds, _MAX_EXTENSION_SECONDS)
+                continue
             datagrams, routes, hosts = self.read_datagrams()
             if datagrams:
                 await receive(datagrams, routes, hosts)
