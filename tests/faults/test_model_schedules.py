@@ -1,6 +1,8 @@
 import pytest
 
+from fleetgrad.coordinator.confirmations import TicketIssuer
 from fleetgrad.simulation.history.findings import Promise
+from tests.faults.model.replicas import DelegatingReplica
 from tests.faults.model.schedule import run_fault_schedule
 
 SEEDS_PER_TEST = 100
@@ -43,6 +45,37 @@ def test_schedules_with_icmp_errors_keep_every_promise_and_recover():
 )
 def test_schedules_with_lease_faults_keep_every_promise_and_recover(seeds, faulty_round_count):
     assert_promises_hold(seeds, faulty_round_count, has_lease_faults=True)
+
+
+def run_delegating_schedule(seed, faulty_round_count):
+    return run_fault_schedule(seed, faulty_round_count, has_lease_faults=True, replica_type=DelegatingReplica)
+
+
+@pytest.mark.parametrize(
+    ("seeds", "faulty_round_count"),
+    [(range(40_000, 40_040), 10), pytest.param(range(41_000, 41_300), 30, marks=pytest.mark.fault)],
+)
+def test_schedules_with_shared_confirmations_keep_every_promise_and_recover(seeds, faulty_round_count):
+    for seed in seeds:
+        result = run_delegating_schedule(seed, faulty_round_count)
+        assert (result.report.list_examples(), result.unrecovered_agents) == ([], []), seed
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("defect", ["covers_later_tickets", "reuses_issuer_id"])
+def test_schedules_detect_a_confirmation_that_began_before_the_request(monkeypatch, defect):
+    take_covered = TicketIssuer.take_covered
+    if defect == "covers_later_tickets":
+        monkeypatch.setattr(
+            TicketIssuer, "take_covered", lambda self, _: take_covered(self, self.last_ticket)
+        )
+    else:
+        monkeypatch.setattr(DelegatingReplica, "create_issuer_id", lambda _: b"")
+    assert any(
+        result.promise == Promise.LATEST_VERSION and result.violation_count
+        for seed in range(41_000, 41_300)
+        for result in run_delegating_schedule(seed, 30).report.promises
+    )
 
 
 def test_agent_recovers_from_a_restart_after_many_lost_fetches():

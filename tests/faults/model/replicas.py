@@ -10,6 +10,7 @@ import numpy as np
 from fleetgrad.coordinator import commit
 from fleetgrad.coordinator.batches import Exchanges, Send
 from fleetgrad.coordinator.committed import CommittedState
+from fleetgrad.coordinator.confirmations import Ticket, TicketCollector, TicketIssuer
 from fleetgrad.coordinator.entries import EntryBody, Round
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.coordinator.pending import Candidate
@@ -24,6 +25,7 @@ from tests.faults.model.world import ROUND_SECONDS, World
 SERVER_PRIVATE_KEY = bytes(range(32))
 _SLOTS = SlotAssigner(SERVER_PRIVATE_KEY)
 _TIMEOUT_SECONDS = 5.0
+_DELEGATION_TIMEOUT_SECONDS = 0.7
 _ROLLBACKS_PER_FILTERED_ROW = 0.3
 
 
@@ -87,7 +89,10 @@ class ModelReplica:
             return
         self._gateway.receive_datagram(datagram, host, send, self._world.now)
         if batch := self._gateway.take_unconfirmed():
-            self._world.call_soon(partial(self._confirm_head, self._gateway, batch))
+            self._request_confirmation(batch)
+
+    def _request_confirmation(self, batch: Exchanges) -> None:
+        self._world.call_soon(partial(self._confirm_head, self._gateway, batch))
 
     def _confirm_head(self, gateway: Gateway, batch: Exchanges) -> None:
         if self.has_quorum:
@@ -133,6 +138,49 @@ class ModelReplica:
             self._log.append(entry)
         is_committed = self._log[index - 1] == entry
         return commit.AppendOutcome.COMMITTED if is_committed else commit.AppendOutcome.ASSIGNED
+
+
+class DelegatingReplica(ModelReplica):
+    """Another worker confirms for its gateway. Messages between the two can be lost, late and repeated.
+
+    Each confirmation returns the head at its start, which is the lowest one that it may return.
+    """
+
+    def __init__(self, world: World, log: list[bytes]) -> None:
+        self._collector = TicketCollector()
+        super().__init__(world, log)
+
+    def create_issuer_id(self) -> bytes:
+        return self._world.rng.randbytes(16)
+
+    def restart_gateway(self) -> None:
+        super().restart_gateway()
+        self._issuer = TicketIssuer[Exchanges](self.create_issuer_id())
+
+    def _request_confirmation(self, batch: Exchanges) -> None:
+        ticket = self._issuer.issue_ticket(batch)
+        self._world.send_datagram(ticket, self._collect_ticket)
+        self._world.call_after(_DELEGATION_TIMEOUT_SECONDS, partial(self._propose_own_confirmation, ticket))
+
+    def _collect_ticket(self, ticket: Ticket) -> None:
+        self._collector.add_ticket(1, ticket)
+        self._world.call_soon(self._propose_shared_confirmation)
+
+    def _propose_shared_confirmation(self) -> None:
+        for ticket in self._collector.take_tickets().values():
+            if self.has_quorum:
+                self._world.send_datagram(ticket, partial(self._receive_result, len(self._log)))
+
+    def _receive_result(self, head_index: int, ticket: Ticket) -> None:
+        for batch in self._issuer.take_covered(ticket):
+            self._answer_batch(self._gateway, batch, head_index)
+
+    def _propose_own_confirmation(self, ticket: Ticket) -> None:
+        if self.has_quorum:
+            self._world.call_soon(partial(self._receive_result, len(self._log), ticket))
+            return
+        for batch in self._issuer.take_covered(ticket):
+            self._gateway.refuse_exchanges(batch + self._gateway.take_waiting(), RefusalReason.NO_QUORUM)
 
 
 class _CommitDriver:

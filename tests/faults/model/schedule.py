@@ -76,7 +76,7 @@ def _create_identity(index: int, replica_count: int, spec: PolicySpec) -> tuple[
 
 
 class _Schedule:
-    def __init__(self, seed: int, has_icmp_errors: bool) -> None:
+    def __init__(self, seed: int, has_icmp_errors: bool, replica_type: type[ModelReplica]) -> None:
         self._world = world = World(seed)
         rng = world.rng
         window_rounds = rng.choice((1, 1, 2))
@@ -96,7 +96,7 @@ class _Schedule:
         genesis = create_entry(None, Genesis(b"{}", spec, config), 0.0)
         state = apply_entry(None, decode_entry(genesis), hash_entry(genesis))
         self._log = [genesis, create_entry(state, Enrolment(list(self._devices)), 0.0)]
-        self._replicas = [ModelReplica(world, self._log) for _ in range(replica_count)]
+        self._replicas = [replica_type(world, self._log) for _ in range(replica_count)]
         self._listener = _Listener(world)
         self._honest = [HonestClient(world, self._replicas, i, self._listener) for i in identities[:-1]]
         self._hostile = HostileSender(world, self._replicas, identities[-1], self._listener)
@@ -257,14 +257,18 @@ class _Schedule:
 
 
 def run_fault_schedule(
-    seed: int, faulty_round_count: int = 10, has_icmp_errors: bool = False, has_lease_faults: bool = False
+    seed: int,
+    faulty_round_count: int = 10,
+    has_icmp_errors: bool = False,
+    has_lease_faults: bool = False,
+    replica_type: type[ModelReplica] = ModelReplica,
 ) -> ScheduleResult:
     """The same arguments give the same history.
 
     With `has_icmp_errors`, agents get reports of closed ports, which may be lost, late, repeated or false.
     With `has_lease_faults`, the rollout changes, and agents have more restarts, full disks and wrong clocks.
     """
-    schedule = _Schedule(seed, has_icmp_errors)
+    schedule = _Schedule(seed, has_icmp_errors, replica_type)
     if has_lease_faults:
         schedule.schedule_lease_faults(faulty_round_count)
     schedule.run_faulty_rounds(faulty_round_count)

@@ -5,11 +5,13 @@ import itertools
 import random
 from collections.abc import Callable
 from functools import partial
-from typing import NamedTuple
+from typing import NamedTuple, TypeVar
 
 from fleetgrad.protocol.messages import LEASE_SECONDS
 
 ROUND_SECONDS = 30.0
+
+Message = TypeVar("Message")
 
 
 class FaultRates(NamedTuple):
@@ -46,7 +48,7 @@ class World:
         max_seconds = 4 * ROUND_SECONDS if self.draw_event(self.rates.long_delay) else 0.3
         self.call_after(max_seconds * self.rng.random(), callback)
 
-    def send_datagram(self, datagram: bytes, deliver: Callable[[bytes], object]) -> None:
+    def send_datagram(self, datagram: Message, deliver: Callable[[Message], object]) -> None:
         """Deliver zero, one or two copies. A second copy may be a replay of minutes later."""
         if not self.draw_event(self.rates.loss):
             self.call_soon(partial(deliver, datagram))

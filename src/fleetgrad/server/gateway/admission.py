@@ -102,7 +102,7 @@ class AdmissionQueue:
         self.read_datagrams: Callable[[], tuple[list[bytes], Rows, Rows]] | None = None
         """Returns the socket's datagrams. Each admission calls it, so the listener's pause delays nothing."""
         self.next_confirmation_time = 0.0
-        """On the monotonic clock. Whoever sets it calls `admit_next_batch` then, or after a late confirmation."""
+        """On the monotonic clock. The caller of `admit_next_batch` keeps it current."""
         gateway.intake.defer_unauthenticated = lambda batch, keys: self._defer_unknown(batch, keys.tolist())
 
     def __len__(self) -> int:

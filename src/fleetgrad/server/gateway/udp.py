@@ -65,7 +65,7 @@ class UdpListener:
     async def serve_datagrams(
         self, receive: ReceiveBatch, is_read_scheduled: Callable[[], bool] = lambda: False
     ) -> None:
-        """While `is_read_scheduled`, a few datagrams stay in the socket for the caller of `read_datagrams`."""
+        """While `is_read_scheduled`, a few datagrams are left for the caller of `read_datagrams`."""
         buffer_bytes = self._socket.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
         fill_seconds, max_unread_bytes = (
             buffer_bytes / _BURST_BYTES_PER_SECOND,
