@@ -46,3 +46,12 @@ def test_damaged_etcd_database_neither_answers_nor_spreads_to_a_rejoining_replic
 )
 def test_cluster_keeps_every_promise_and_recovers(tmp_path, prefix, replica_count):
     assert_campaign_passes(tmp_path, prefix, "--replica-count", str(replica_count))
+
+
+@pytest.mark.parametrize("round_trip_seconds", ["0", "0.04"])
+def test_workers_that_share_confirmations_keep_every_promise(tmp_path, round_trip_seconds):
+    """`gateway-0` confirms for the other workers. With the round trip, confirmations overlap."""
+    prefixes = ["pause/", "kill/gateway-0", "network/partition_minority", "majority/partition"]
+    prefixes += [f"stage/{kind}/after_confirmation" for kind in ("pause_process", "pause_replica")]
+    options = ["--gateway-worker-count", "2", "--round-trip-seconds", round_trip_seconds]
+    assert_campaign_passes(tmp_path, *prefixes, *options)

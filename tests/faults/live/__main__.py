@@ -22,6 +22,8 @@ def main() -> None:
     parser.add_argument("--fault-count", type=int, help="default: each selected fault once")
     parser.add_argument("--replica-count", type=int, choices=(3, 5), default=3)
     parser.add_argument("--agent-count", type=int, default=3000)
+    parser.add_argument("--gateway-worker-count", type=int, default=1)
+    parser.add_argument("--round-trip-seconds", type=float, default=0.0, help="between any two replicas")
     parser.add_argument("--seed", type=int, default=0)
     options = parser.parse_args()
     logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
@@ -37,6 +39,8 @@ def main() -> None:
             options.replica_count,
             options.agent_count,
             options.seed,
+            options.gateway_worker_count,
+            options.round_trip_seconds,
         )
     except FleetgradError as error:
         sys.exit(f"error: {error}")

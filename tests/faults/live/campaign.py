@@ -1,5 +1,6 @@
 """A sequence of faults under load, and the check of its history."""
 
+import contextlib
 import itertools
 import logging
 import random
@@ -15,6 +16,7 @@ from benchmarks.testbed.cluster import (
     create_load_scenario,
     open_testbed,
 )
+from benchmarks.testbed.sites import delay_packets
 from fleetgrad.config.files import read_toml
 from fleetgrad.config.scenario import Scenario
 from fleetgrad.deployment.local import LocalCluster
@@ -54,11 +56,19 @@ def plan_faults(prefixes: Sequence[str], fault_count: int | None, rng: random.Ra
 
 
 def _create_cluster(
-    directory: Path, scenario: Scenario, sandbox: Sandbox, failpoints: dict[str, Failpoints]
+    directory: Path,
+    scenario: Scenario,
+    sandbox: Sandbox,
+    failpoints: dict[str, Failpoints],
+    worker_count: int,
 ) -> LocalCluster:
     prefixes = {n: sandbox.build_command_prefix(n) + failpoints[n].build_command_prefix() for n in failpoints}
     cluster = LocalCluster(
-        directory, scenario.job, hosts=list(sandbox.hosts.values()), command_prefixes=prefixes
+        directory,
+        scenario.job,
+        hosts=list(sandbox.hosts.values()),
+        command_prefixes=prefixes,
+        gateway_worker_count=worker_count,
     )
     for name, path in cluster.config_paths.items():
         path.write_bytes(
@@ -90,16 +100,26 @@ def _inject_fault(injector: Injector, fault_name: str) -> float:
 
 
 def run_campaign(
-    directory: Path, fault_names: Sequence[str], replica_count: int, agent_count: int, seed: int
+    directory: Path,
+    fault_names: Sequence[str],
+    replica_count: int,
+    agent_count: int,
+    seed: int,
+    gateway_worker_count: int = 1,
+    round_trip_seconds: float = 0.0,
 ) -> CampaignReport:
     """Raises FleetgradError if the cluster stalls or does not recover. Call `enter_sandbox` first."""
     scenario = create_load_scenario(agent_count, seed)
     names = [f"replica-{index}" for index in range(replica_count)]
     sandbox = Sandbox(names)
     failpoints = {name: Failpoints(directory / "failpoints" / name) for name in names}
-    cluster = _create_cluster(directory / "cluster", scenario, sandbox, failpoints)
+    cluster = _create_cluster(directory / "cluster", scenario, sandbox, failpoints, gateway_worker_count)
     hostile_count = agent_count // 15
-    with open_testbed(cluster, directory) as testbed:
+    round_trips = dict.fromkeys(itertools.combinations(sandbox.hosts.values(), 2), round_trip_seconds)
+    with (
+        delay_packets(round_trips) if round_trip_seconds else contextlib.nullcontext(),
+        open_testbed(cluster, directory) as testbed,
+    ):
         injector = Injector(testbed, sandbox, failpoints, random.Random(seed))
         with (
             testbed.run_fleet(scenario, worker_count=-(-agent_count // _AGENTS_PER_WORKER)),

@@ -148,6 +148,7 @@ class DelegatingReplica(ModelReplica):
 
     def __init__(self, world: World, log: list[bytes]) -> None:
         self._collector = TicketCollector()
+        self._results: list[tuple[int, Ticket]] = []
         super().__init__(world, log)
 
     def create_issuer_id(self) -> bytes:
@@ -159,6 +160,8 @@ class DelegatingReplica(ModelReplica):
 
     def _request_confirmation(self, batch: Exchanges) -> None:
         ticket = self._issuer.issue_ticket(batch)
+        if self._results and self._world.draw_event(self._world.rates.duplication):
+            self._receive_result(*self._world.rng.choice(self._results))  # the worst time for an old result
         self._world.send_datagram(ticket, self._collect_ticket)
         self._world.call_after(_DELEGATION_TIMEOUT_SECONDS, partial(self._propose_own_confirmation, ticket))
 
@@ -169,6 +172,7 @@ class DelegatingReplica(ModelReplica):
     def _propose_shared_confirmation(self) -> None:
         for ticket in self._collector.take_tickets().values():
             if self.has_quorum:
+                self._results.append((len(self._log), ticket))
                 self._world.send_datagram(ticket, partial(self._receive_result, len(self._log)))
 
     def _receive_result(self, head_index: int, ticket: Ticket) -> None:
