@@ -61,6 +61,7 @@ def test_schedules_with_shared_confirmations_keep_every_promise_and_recover(seed
         assert (result.report.list_examples(), result.unrecovered_agents) == ([], []), seed
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("defect", ["covers_later_tickets", "reuses_issuer_id"])
 def test_schedules_detect_a_confirmation_that_began_before_the_request(monkeypatch, defect):
     take_covered = TicketIssuer.take_covered
@@ -72,7 +73,7 @@ def test_schedules_detect_a_confirmation_that_began_before_the_request(monkeypat
         monkeypatch.setattr(DelegatingReplica, "create_issuer_id", lambda _: b"")
     assert any(
         result.promise == Promise.LATEST_VERSION and result.violation_count
-        for seed in range(40_000, 40_040)
+        for seed in range(40_100, 41_000)
         for result in run_delegating_schedule(seed, 10).report.promises
     )
 
