@@ -187,7 +187,7 @@ def create_distant_worker(tmp_path, monkeypatch, round_trip_seconds):
 
 
 @pytest.mark.parametrize(
-    ("round_trip_seconds", "expected"), [(0, 0.06), (0.035, 0.06), (0.065, 0.03), (9, 0.02)]
+    ("round_trip_seconds", "expected"), [(0, 0.06), (0.035, 0.06), (0.065, 0.03), (0.09, 0.02), (9, 0.06)]
 )
 def test_interval_shrinks_with_the_distance(tmp_path, monkeypatch, round_trip_seconds, expected):
     worker = create_distant_worker(tmp_path, monkeypatch, round_trip_seconds)
@@ -214,14 +214,16 @@ def test_distant_worker_overlaps_confirmations_and_answers_each_batch_from_its_o
     asyncio.run(run_test())
 
 
-def test_late_confirmation_is_not_overlapped(tmp_path, monkeypatch):
+@pytest.mark.parametrize(("round_trip_seconds", "max_count"), [(0, 1), (NEVER_SECONDS, 8)])
+def test_unanswered_confirmations_are_bounded(tmp_path, monkeypatch, round_trip_seconds, max_count):
     async def run_test():
         async with worker.run_service():
-            await worker.log.confirmations.get()
+            await await_condition(lambda: worker.log.confirmations.qsize() >= max_count)
             for _ in range(10):
                 worker.send_request(fetch=Fetch(0))
                 await asyncio.sleep(0.03)
-        assert worker.log.confirmations.empty()
+        assert worker.log.confirmations.qsize() == max_count
 
-    worker = create_distant_worker(tmp_path, monkeypatch, 0)
+    monkeypatch.setattr("fleetgrad.server.gateway.service.IDLE_CONFIRMATION_INTERVAL_SECONDS", 0)
+    worker = create_distant_worker(tmp_path, monkeypatch, round_trip_seconds)
     asyncio.run(run_test())

@@ -207,3 +207,30 @@ def test_wildcard_host_serves_both_families_and_reports_unmapped_addresses(liste
                     assert await asyncio.wait_for(loop.sock_recv(client, 100), 60) == host.encode()
 
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize(("datagram_count", "is_left"), [(1, True), (100, False)])
+def test_udp_listener_leaves_only_a_few_datagrams_for_a_scheduled_read(datagram_count, is_left):
+    received, checks = [], []
+
+    async def receive(datagrams, routes, hosts):
+        received.extend(datagrams)
+
+    def is_read_scheduled():
+        checks.append(True)
+        return True
+
+    async def run_test():
+        port = find_free_port(socket.SOCK_DGRAM)
+        with (
+            contextlib.closing(UdpListener(HOST, port)) as listener,
+            socket.socket(type=socket.SOCK_DGRAM) as client,
+        ):
+            for _ in range(datagram_count):
+                client.sendto(bytes(1200), (HOST, port))
+            async with run_in_background(listener.serve_datagrams(receive, is_read_scheduled)):
+                await await_condition(lambda: received or len(checks) >= 3)
+            left_count = len(listener.read_datagrams()[0])
+        assert (len(received), left_count) == ((0, datagram_count) if is_left else (datagram_count, 0))
+
+    asyncio.run(run_test())

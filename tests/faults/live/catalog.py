@@ -46,6 +46,8 @@ def pause_process(process_name: str | None, injector: Injector) -> None:
     names = injector.choose_replicas(injector.minority_count)
     with injector.pause_replicas(names, process_name):
         injector.expect_progress_without(names)
+        if process_name == "gateway-0" and injector.cluster.configs[names[0]].gateway_worker_count > 1:
+            injector.testbed.wait_for_new_version(names)  # the other workers confirm the head themselves
 
 
 def kill_minority(injector: Injector) -> None:

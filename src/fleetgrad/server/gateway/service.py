@@ -46,10 +46,11 @@ CONFIRMATION_INTERVAL_SECONDS = 0.06
 up to this long and one confirmation (journal/decisions/confirmation-interval.md)."""
 MIN_CONFIRMATION_INTERVAL_SECONDS = 0.025
 """The limit to which a scaled clock shortens the interval."""
-_TARGET_WAIT_SECONDS = 0.1
-"""Far from etcd's leader, the interval is divided until it and one confirmation fit this. Each batch has a
-fixed cost, which limits the divisor (journal/decisions/shared-confirmations.md)."""
-_MAX_INTERVAL_DIVISOR = 3
+_INTERVAL_DIVISORS = {0.04: 1, 0.07: 2, 0.15: 3}
+"""By the longest round trip, in seconds. Far from etcd's leader, a shorter interval keeps the wait near
+0.1 s, at a fixed cost for each batch. Longer round trips indicate an overload, which more batches would feed
+(journal/decisions/shared-confirmations.md)."""
+_MAX_OVERLAPPING_BATCH_COUNT = 8
 _LATE_ROUND_TRIP_COUNT = 2
 _TIMER_ERROR_SECONDS = 0.002
 """The event loop rounds to milliseconds, so a sleep can end early."""
@@ -184,10 +185,8 @@ class GatewayService:
         return others
 
     def _choose_interval_seconds(self) -> float:
-        spare_seconds = _TARGET_WAIT_SECONDS - self._confirmer.round_trip_seconds
-        divisor = min(
-            math.ceil(CONFIRMATION_INTERVAL_SECONDS / max(spare_seconds, 0.001)), _MAX_INTERVAL_DIVISOR
-        )
+        round_trip_seconds = self._confirmer.round_trip_seconds
+        divisor = next((d for limit, d in _INTERVAL_DIVISORS.items() if round_trip_seconds <= limit), 1)
         scaled_seconds = max(
             CONFIRMATION_INTERVAL_SECONDS / max(self._time_scale, 1), MIN_CONFIRMATION_INTERVAL_SECONDS
         )
@@ -199,7 +198,8 @@ class GatewayService:
         may_overlap = self._refusal_reason is None and not detect_starvation()
         max_seconds = _LATE_ROUND_TRIP_COUNT * self._confirmer.round_trip_seconds * may_overlap
         for task, start_time in list(start_times.items()):
-            if not task.done() and time.monotonic() - start_time >= max_seconds:
+            is_late = time.monotonic() - start_time >= max_seconds
+            if not task.done() and (is_late or len(start_times) >= _MAX_OVERLAPPING_BATCH_COUNT):
                 await asyncio.wait([task])
             if task.done():
                 del start_times[task]
