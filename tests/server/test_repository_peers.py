@@ -73,7 +73,7 @@ def test_replica_with_a_new_disk_stops_devices_only_if_a_majority_has_no_contact
 
     async def get_answer():
         gateway = SimpleNamespace(
-            _log=SimpleNamespace(confirm_head=succeed),
+            _confirmer=SimpleNamespace(confirm_head=succeed),
             _follower=SimpleNamespace(state=state, wait_for_index=succeed),
             is_lease_undecided=contact.is_undecided,
         )
