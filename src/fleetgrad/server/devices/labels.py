@@ -13,6 +13,7 @@ from fleetgrad.server.devices.columns import Column
 Label = tuple[str, str]
 SPELLING_BITS = 32
 """The low bits of a label's hash. The others depend only on `fold_label`."""
+_SPELLING_MASK = (1 << SPELLING_BITS) - 1
 _BUCKET_BITS = 16
 _MAX_COMPARED_HASH_COUNT = 8
 
@@ -35,9 +36,8 @@ def match_labels(label_hashes: list[Column], row_count: int, labels: dict[str, s
     """Return which rows have all of `labels`, in any spelling."""
     has_labels = np.ones(row_count, bool)
     for label_hash in map(hash_label, labels.items()):
-        has_labels &= np.any(
-            [(hashes ^ np.uint64(label_hash)) >> SPELLING_BITS == 0 for hashes in label_hashes], axis=0
-        )
+        low, high = np.uint64(label_hash & ~_SPELLING_MASK), np.uint64(label_hash | _SPELLING_MASK)
+        has_labels &= np.any([(hashes >= low) & (hashes <= high) for hashes in label_hashes], axis=0)
     return has_labels
 
 
@@ -65,4 +65,5 @@ class HashIndex:
         indexes = self._bucket_starts.take(self._get_buckets(values))
         for _ in range(self._max_bucket_size - 1):
             indexes += self._hashes.take(indexes) < values
-        return np.asarray(self._numbers.take(indexes) * (self._hashes.take(indexes) == values))
+        numbers, is_found = self._numbers.take(indexes), self._hashes.take(indexes) == values
+        return numbers if is_found.all() else numbers * is_found

@@ -56,18 +56,13 @@ class DeviceStates(NamedTuple):
         return self.is_permitted & ~self.is_in_rollout
 
 
-def _find_last_gap_indexes(gaps: list[Gap], first_indexes: Column, end_indexes: Column) -> Column:
-    """Return the last index in each [`first_indexes`, `end_indexes`) that is in a gap, or 0."""
-    last_indexes, min_index = np.zeros_like(end_indexes), int((first_indexes - 1).min(initial=2**32 - 1)) + 1
+def _overlap_gaps(gaps: list[Gap], first_indexes: Column, end_indexes: Column) -> BoolArray:
+    """Return whether each [`first_indexes`, `end_indexes`) has an index in one of `gaps`."""
+    overlaps, min_index = np.zeros(len(end_indexes), bool), int(first_indexes.min(initial=2**32 - 1))
     for gap in gaps:
-        if gap.end_index > min_index:
-            ends = np.minimum(end_indexes, gap.end_index)
-            np.maximum(
-                last_indexes,
-                (ends - 1) * (ends > np.maximum(first_indexes, gap.first_index)),
-                out=last_indexes,
-            )
-    return np.asarray(last_indexes * (first_indexes > 0))
+        if gap.end_index > max(min_index, gap.first_index):
+            overlaps |= (first_indexes < gap.end_index) & (end_indexes > gap.first_index)
+    return np.asarray(overlaps & (first_indexes < end_indexes))
 
 
 def find_released_indexes(permissions: Permissions, records: Columns, rows: Rows) -> Column:
@@ -88,7 +83,9 @@ def classify_devices(view: TableView, rows: Rows) -> DeviceStates:
     # A logged release replaces a lost report, unless it is the record of an upgrade to a lease.
     logged_releases = columns["logged_release"][rows]
     is_logged = ~has_report & (logged_releases > 0) & (logged_releases < MIN_LEASE_RELEASE)
-    releases, has_release = np.where(is_logged, logged_releases, releases), has_report | is_logged
+    if is_logged.any():
+        releases = np.where(is_logged, logged_releases, releases)
+    has_release = has_report | is_logged
     ignores_rollout = has_release & (releases < MIN_ROLLOUT_RELEASE)
     never_expires = (releases < MIN_LEASE_RELEASE) & (has_release | view.has_leaseless_firmware)
 
@@ -107,19 +104,20 @@ def classify_devices(view: TableView, rows: Rows) -> DeviceStates:
     min_indexes = np.minimum(min_indexes, min_default_indexes)
 
     periods = (
-        (columns["first_start_index"][rows], columns["previous_stop_index"][rows]),
-        (start_indexes, np.maximum(stop_indexes, np.uint32(log.head_index + 1) * is_in_rollout)),
+        (np.maximum(columns["first_start_index"][rows], min_indexes), columns["previous_stop_index"][rows]),
+        (
+            np.maximum(start_indexes, min_indexes),
+            np.maximum(stop_indexes, np.uint32(log.head_index + 1) * is_in_rollout),
+        ),
     )
 
     def has_unrecorded_grant(end_index: int) -> BoolArray:
-        indexes = (
-            _find_last_gap_indexes(view.gaps, first, np.minimum(end, end_index)) for first, end in periods
-        )
-        return np.asarray(np.maximum(*indexes) >= min_indexes)
+        gaps = [Gap(gap.first_index, min(gap.end_index, end_index)) for gap in view.gaps]
+        return _overlap_gaps(gaps, *periods[0]) | _overlap_gaps(gaps, *periods[1])
 
     # The lost cluster may have had other shares, and may have granted leases after the restore.
     # Its reports are lost too, so any firmware may lack a lease. A revocation retires such a device.
-    agent_indexes = np.arange(rows.start, rows.stop) if isinstance(rows, slice) else rows
+    agent_indexes = np.arange(rows.start, rows.stop, dtype=np.uint32) if isinstance(rows, slice) else rows
     has_lost_grant = (
         (agent_indexes <= log.restored_count)
         & (acknowledged_indexes < log.restore_index)
