@@ -33,9 +33,9 @@ _IDLE_SECONDS, _TIMEOUT_SECONDS = 10.0, 20.0
 logger = logging.getLogger(__name__)
 
 
-def _start_child(parent_pid: int) -> None:
+def _start_child(parent_pid: int, niceness: int) -> None:
     create_parent_death_hook(parent_pid)()
-    os.nice(5)  # a stop and the gateways come first
+    os.nice(niceness)
     gc.set_threshold(100_000)
 
 
@@ -47,7 +47,9 @@ def _convert_record(convert: Callable[[Archive, Entry], Result], path: Path, rec
 class EnrolmentPool:
     """The children exist while large enrolments keep arriving. They also end with the calling thread."""
 
-    def __init__(self) -> None:
+    def __init__(self, niceness: int = 5) -> None:
+        """With a positive `niceness`, a stop and the gateways get the CPU first."""
+        self._niceness = niceness
         self._process_count = max(count_threads() // 2, 1)
         self._executor: ProcessPoolExecutor | None = None
         self._byte_count, self._use_time = 0, time.monotonic()
@@ -70,7 +72,10 @@ class EnrolmentPool:
         self, convert: Callable[[Archive, Entry], Result], path: Path, records: list[AdminRecord]
     ) -> Iterator[Result]:
         executor = self._executor = self._executor or ProcessPoolExecutor(
-            self._process_count, multiprocessing.get_context("spawn"), _start_child, (os.getpid(),)
+            self._process_count,
+            multiprocessing.get_context("spawn"),
+            _start_child,
+            (os.getpid(), self._niceness),
         )
         new_futures = (executor.submit(_convert_record, convert, path, record) for record in records)
         futures = deque(islice(new_futures, 8 * self._process_count))

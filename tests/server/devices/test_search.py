@@ -2,6 +2,7 @@
 
 import itertools
 import os
+from functools import partial
 
 from fleetgrad.bench.soak_study.rounds import RoundGenerator
 from fleetgrad.config.coordinator import CoordinatorConfig
@@ -58,3 +59,24 @@ def test_census_of_the_table_gives_the_statistics_of_the_archive(tmp_path, monke
     assert statistics.update_snapshot(archive, EMPTY_CENSUS).labels == []
     assert statistics.update_snapshot(archive, census).labels == expected.labels
     assert len(expected.labels) == 4 and all(label.outcome_counts for label in expected.labels)
+
+
+def test_search_needs_every_enrolment_and_revocation_but_no_other_entry(cluster):
+    table, archive = cluster.counting.table, cluster.coordinator.archive
+
+    def search_devices(revoked_only):
+        search = partial(search_table, api.SelectDevices({"site": "a"}, revoked_only, 0, 100))
+        return [result.agent_indexes for result in table.search_devices(search, archive)]
+
+    cluster.set_labels([0, 2], site="a")
+    cluster.set_rollout(1.0)
+    assert search_devices(False) == []
+    cluster.counting.update_table()
+    cluster.commit_commands("stop")
+    cluster.pass_time(1)
+    with table.open_view(1.0):
+        assert search_devices(False) == [[1, 3]]
+    cluster.commit_commands("revoke", "raise")
+    assert search_devices(True) == []
+    cluster.counting.update_table()
+    assert search_devices(True) == [[1]]

@@ -38,7 +38,7 @@ _PAGE_TIMEOUT_SECONDS = 5.0
 _PEER_WAIT_SECONDS = 0.8
 """A query counts without a peer whose pass has run for this long."""
 _WORKER_WAIT_SECONDS, _WORKER_POLL_SECONDS = 0.6, 0.01
-_LOG_TIMEOUT_SECONDS, _LABEL_TIMEOUT_SECONDS = 5.0, 0.3
+_LOG_TIMEOUT_SECONDS, _SEARCH_TIMEOUT_SECONDS, _LABEL_TIMEOUT_SECONDS = 5.0, 0.7, 0.3
 _MAX_BRIEF_OPERATION_SECONDS = 2.0
 """A longer one is a rebuild, for which the pages of a search do not each wait."""
 
@@ -87,6 +87,7 @@ class DeviceService:
         self._config = config
         self._session = session
         self._reader = reader
+        self._search_reader = ArchiveReader(config.archive_path, thread_count=1)
         self._log = log
         self._fetch_report = fetch_report
         self._executor = ThreadPoolExecutor(1, "devices")
@@ -226,10 +227,20 @@ class DeviceService:
                 with contextlib.suppress(OSError), contextlib.closing(self._table):
                     self._table.save_checkpoint()
 
-    async def search_labels(
-        self, search: Callable[[Permissions], Result], timeout_seconds: float = _LABEL_TIMEOUT_SECONDS
-    ) -> Result:
-        """Run `search` at the archive's head, or raise UnavailableError at once. It can precede a stop."""
+    async def search_labels(self, search: Callable[[Permissions], Result]) -> Result:
+        """Run `search` on the labels and revocations at the archive's head, or raise UnavailableError soon.
+
+        It can precede a stop.
+        """
+        if table := self._table:
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(_SEARCH_TIMEOUT_SECONDS):
+                    for result in await self._search_reader.run_query(partial(table.search_devices, search)):
+                        return result
+        return await self.run_at_head(search, _LABEL_TIMEOUT_SECONDS)
+
+    async def run_at_head(self, search: Callable[[Permissions], Result], timeout_seconds: float) -> Result:
+        """Apply every entry and run `search`, or raise UnavailableError."""
         if time.monotonic() < self._operation_time + _MAX_BRIEF_OPERATION_SECONDS:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(timeout_seconds):

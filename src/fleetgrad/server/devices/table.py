@@ -10,8 +10,9 @@ import logging
 import os
 import threading
 import time
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from concurrent.futures import Future
+from itertools import takewhile
 from pathlib import Path
 
 import msgspec
@@ -19,9 +20,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from fleetgrad.config.replica import Membership
-from fleetgrad.coordinator.entries import Entry, RolloutEntry
+from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, RolloutEntry
 from fleetgrad.server.devices import checkpoints, saved_table
-from fleetgrad.server.devices.columns import Column, iterate_chunks, map_chunks
+from fleetgrad.server.devices.columns import Column, Result, iterate_chunks, map_chunks
 from fleetgrad.server.devices.contact_ring import ContactReader, RunCursor, get_ring_path
 from fleetgrad.server.devices.coverage import (
     Coverage,
@@ -41,6 +42,8 @@ from fleetgrad.storage.archive import Archive
 
 PAGE_RECORD_COUNT = 30_000
 _MAX_EARLIER_ID_COUNT = 8
+_DEVICE_BODY_TYPES = Enrolment, Revocation
+"""No other entry changes the device count, a label or `revocation_index`."""
 _CHECKPOINT_INTERVAL_SECONDS = 60.0
 _MAX_REPLAY_SECONDS = 2.0
 """Once the entries after the checkpoint have taken longer to apply, the next one is due sooner."""
@@ -93,7 +96,7 @@ def _log_checkpoint_failure(future: Future[None]) -> None:
 
 
 class DeviceTable:
-    """One thread changes it. Any thread may call `open_view`."""
+    """One thread changes it. Any thread may call `open_view` and `search_devices`."""
 
     def __init__(
         self, directory: Path, cluster_id: str, replica_name: str, worker_counts: Mapping[str, int]
@@ -109,7 +112,9 @@ class DeviceTable:
         self._table_id = os.urandom(8).hex()
         self.permissions, self.records = Permissions(LogSummary()), Records()
         self._permissions_lock = threading.Lock()
-        self._is_applying_entry = False
+        self._devices_lock = threading.Lock()
+        """Also held for the entries of `_DEVICE_BODY_TYPES`."""
+        self._is_applying_entry = self._has_partial_devices = False
         self._creation_time = time.time()
         self._coverage: Coverage = {}
         self._ring_cursors: dict[int, dict[int, RunCursor]] = {}
@@ -227,11 +232,12 @@ class DeviceTable:
         is_command = isinstance(entry.body, RolloutEntry) and not entry.body.is_ramp_step
         if is_command:
             self._record_released_stops()
-        with self._permissions_lock:
-            self._is_applying_entry = True
+        changes_devices = isinstance(entry.body, _DEVICE_BODY_TYPES)
+        with self._permissions_lock, self._devices_lock if changes_devices else contextlib.nullcontext():
+            self._is_applying_entry, self._has_partial_devices = True, changes_devices
             self.permissions.apply_entry(archive, entry)
             self.records.columns.reserve_rows(self.permissions.columns.row_count)
-            self._is_applying_entry = False
+            self._is_applying_entry = self._has_partial_devices = False
         if is_command:
             self._record_released_stops()
 
@@ -334,6 +340,19 @@ class DeviceTable:
             cursor = PageCursor(page.cursor.table_id, first_page.change_number)
         self._passes[peer_name] = first_page, cursor
         return cursor
+
+    def search_devices(self, search: Callable[[Permissions], Result], archive: Archive) -> list[Result]:
+        """Return the result as of at least the archive's head, or nothing if that needs further entries.
+
+        `search` may read only labels and revocations, so it waits for no count, command or checkpoint.
+        """
+        with self._devices_lock:
+            applied_index = self.permissions.log.head_index
+            records = archive.entries.admin_index.iterate_records(archive.state)
+            new_records = takewhile(lambda record: record.entry_index > applied_index, records)
+            if self._has_partial_devices or any(r.has_body_type(_DEVICE_BODY_TYPES) for r in new_records):
+                return []
+            return [search(self.permissions)]
 
     def _has_leaseless_firmware(self) -> bool:
         columns = self.records.columns

@@ -120,7 +120,7 @@ async def answer_device_request(
         if max_count is not None and await reader.run_query(Archive.count_enrolled_agents) > max_count:
             raise InputError(f"the fleet has over {max_count} devices; `rollout show` counts them")
         if max_count is not None:  # `rollout set` is waiting, and does not need the counts
-            await service.search_labels(lambda _: None, _OPTIONAL_COUNT_TIMEOUT_SECONDS)
+            await service.run_at_head(lambda _: None, _OPTIONAL_COUNT_TIMEOUT_SECONDS)
         stop = StopSelection(request.stop_index, request.stop_labels, request.last_stop_index)
         return await service.run_query(
             partial(summarize_rollout, selection=stop if stop.entry_index else None)
