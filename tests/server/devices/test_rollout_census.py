@@ -54,3 +54,21 @@ def test_scrape_of_a_large_fleet_starts_a_count_without_waiting_for_it(cluster, 
         assert census.get_recent_summary().acting_count == 3
 
     asyncio.run(check_summaries())
+
+
+@pytest.mark.parametrize(("device_count", "is_counted"), [(2_000_000, False), (2_000_001, True)])
+def test_large_fleet_is_counted_before_its_first_scrape(cluster, monkeypatch, device_count, is_counted):
+    monkeypatch.setattr(rollout_census, "_REFRESH_SECONDS", 0)
+    device_counts = [device_count] * 2
+
+    class Devices:
+        async def run_query(self, query):
+            return cluster.counting.run_query(lambda view: query(cluster.coordinator.archive, view))
+
+    async def count_devices():
+        return device_counts.pop()
+
+    census = rollout_census.RolloutCensus(Devices())
+    with pytest.raises(IndexError):
+        asyncio.run(census.maintain_summary(count_devices))
+    assert (census.get_recent_summary() is not None) == is_counted

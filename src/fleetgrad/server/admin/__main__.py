@@ -84,6 +84,7 @@ async def serve_admin(config: ReplicaConfig) -> None:
                 send_heartbeats(),
                 follower.poll_archive(0.02),
                 devices.maintain_table(),
+                monitor.maintain_census(),
                 service.maintain_key_history(),
                 commit_firmware_records(follower, devices, service),
                 service.membership.complete_changes_forever(service.commit_write),

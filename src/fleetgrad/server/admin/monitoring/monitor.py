@@ -86,6 +86,9 @@ class Monitor:
         self._events_lock = asyncio.Lock()
         self._backup_time = -math.inf
 
+    async def maintain_census(self) -> None:
+        await self._census.maintain_summary(partial(self._reader.run_query, Archive.count_enrolled_agents))
+
     def record_backup(self) -> None:
         self._backup_time = time.monotonic()
 

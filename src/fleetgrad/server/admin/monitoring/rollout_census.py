@@ -7,7 +7,9 @@ recent. Metrics must have no gap, so they take the last recent one, and state it
 import asyncio
 import contextlib
 import math
+import sqlite3
 import time
+from collections.abc import Awaitable, Callable
 
 from fleetgrad.coordinator.state import State
 from fleetgrad.server.admin.api import UnavailableError
@@ -23,6 +25,7 @@ _MAX_AGE_SECONDS = 90.0
 _DUTY_CYCLE = 0.1
 _MAX_AWAITED_DEVICE_COUNT = 2_000_000
 """A scrape does not wait for the count of a larger fleet, while it has a recent one."""
+_REFRESH_SECONDS = 20.0
 
 
 class RolloutCensus:
@@ -57,9 +60,24 @@ class RolloutCensus:
             self._admin_entry_count, self._start_time = admin_entry_count, start_time
         self._attempted_entry_count = admin_entry_count
 
+    async def maintain_summary(self, count_devices: Callable[[], Awaitable[int]]) -> None:
+        """Keep a recent summary of a large fleet, so that a first or rare scrape has one."""
+        while True:
+            await asyncio.sleep(_REFRESH_SECONDS)
+            with contextlib.suppress(sqlite3.Error):
+                if self.age_seconds > _REFRESH_SECONDS and await count_devices() > _MAX_AWAITED_DEVICE_COUNT:
+                    await self._start_update(self._admin_entry_count)
+
+    def _start_update(self, admin_entry_count: int) -> Awaitable[None]:
+        if self._task is None or self._task.done():
+            self._task = asyncio.create_task(self._update_summary(admin_entry_count))
+        return asyncio.shield(self._task)
+
     async def summarize_rollout(self, state: State, is_scrape: bool = False) -> RolloutSummary | None:
         """Return None if no such summary is ready in time."""
-        summary = self._summary if is_scrape and self.age_seconds < _MAX_AGE_SECONDS / 2 else None
+        summary = (
+            self._summary if is_scrape and self.age_seconds < _MAX_AGE_SECONDS - _REFRESH_SECONDS else None
+        )
         timeout_seconds = (
             0 if summary and summary.device_count > _MAX_AWAITED_DEVICE_COUNT else _TIMEOUT_SECONDS
         )
@@ -68,8 +86,6 @@ class RolloutCensus:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(timeout_seconds):
                 while is_due or self._attempted_entry_count < admin_entry_count:
-                    if self._task is None or self._task.done():
-                        self._task = asyncio.create_task(self._update_summary(admin_entry_count))
-                    await asyncio.shield(self._task)
+                    await self._start_update(admin_entry_count)
                     is_due = False
         return self.get_recent_summary() if self._admin_entry_count >= admin_entry_count else None
