@@ -19,8 +19,8 @@ Result = TypeVar("Result")
 
 _MAX_THREAD_COUNT = 4
 _GROWTH_ROW_COUNT = 1 << 12
-CHUNK_ROW_COUNT = 1 << 16
-"""The temporaries of a chunk stay in the cache."""
+CHUNK_ROW_COUNT = 1 << 17
+"""The temporaries of a chunk stay in the cache. With smaller ones, the threads wait for the GIL."""
 SEGMENT_ROW_COUNT = 1 << 20
 
 

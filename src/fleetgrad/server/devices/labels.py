@@ -66,4 +66,4 @@ class HashIndex:
         for _ in range(self._max_bucket_size - 1):
             indexes += self._hashes.take(indexes) < values
         numbers, is_found = self._numbers.take(indexes), self._hashes.take(indexes) == values
-        return numbers if is_found.all() else numbers * is_found
+        return np.asarray(numbers if is_found.all() else numbers * is_found)

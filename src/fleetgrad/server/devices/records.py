@@ -100,19 +100,17 @@ class Records:
             self.columns.set_values(name, rows, records[name][indexes])
         self._mark_rows(rows)
 
-    def read_changed_records(self, after_number: int, first_row: int, min_count: int) -> tuple[Column, int]:
-        """Return whole chunks of at least `min_count` records, and the next `first_row`, or 0."""
-        row_lists, next_row = [np.empty(0, np.intp)], 0
-        end_row = self.columns.row_count if after_number < self.change_number else 0
+    def read_changed_records(self, after_number: int, first_row: int, max_count: int) -> tuple[Column, int]:
+        """Return the records that changed after `after_number`, and the next `first_row`, or 0."""
+        rows, end_row = (
+            np.empty(0, np.intp),
+            self.columns.row_count if after_number < self.change_number else 0,
+        )
         for chunk in iterate_chunks(first_row, end_row):
-            if min_count <= 0:
-                next_row = chunk.start
+            offsets = np.flatnonzero(self.columns["change_number"][chunk] > after_number)
+            if len(rows := np.append(rows, chunk.start + offsets)) > max_count:
                 break
-            row_lists.append(
-                chunk.start + np.flatnonzero(self.columns["change_number"][chunk] > after_number)
-            )
-            min_count -= len(row_lists[-1])
-        rows = np.concatenate(row_lists)
+        rows, next_row = rows[:max_count], int(rows[max_count]) if len(rows) > max_count else 0
         records = np.empty(len(rows), RECORD)
         for name in RECORD.names or ():
             records[name] = rows if name == "agent_index" else self.columns[name][rows]

@@ -40,7 +40,7 @@ from fleetgrad.server.devices.records import RECORD, Records, convert_contacts
 from fleetgrad.server.enrolment_pool import EnrolmentPool
 from fleetgrad.storage.archive import Archive
 
-PAGE_RECORD_COUNT = 30_000
+PAGE_RECORD_COUNT = 60_000
 _MAX_EARLIER_ID_COUNT = 8
 _DEVICE_BODY_TYPES = Enrolment, Revocation
 """No other entry changes the device count, a label or `revocation_index`."""
