@@ -106,7 +106,14 @@ def main(directory: Path, device_count: int, kind: str = "") -> None:
         partial(DeviceTable, directory / "devices", "", "a", {"a": 1}),
     )
     table, index, key = open_table(), archive.head_index, archive.state.rollout.key
+    read_times = [time.monotonic()]
+    table.merge_contacts = lambda: read_times.append(time.monotonic())
     measure_call("rebuild", partial(table.follow_log, archive))
+    print(
+        json.dumps(
+            {"max_seconds_between_ring_reads": round(max(np.diff([*read_times, time.monotonic()])), 2)}
+        )
+    )
     measure_call("merge reports", partial(merge_reports, table, index))
     measure_call("first checkpoint", table.save_checkpoint)
     measure_call("checkpoint without a change", table.save_checkpoint)
