@@ -63,8 +63,9 @@ class Failpoints:
         """Make the stage's process send itself SIGSTOP when it next reaches the stage."""
         (self._directory / stage_name).touch()
 
-    def disarm_stage(self, stage_name: str) -> None:
-        (self._directory / stage_name).unlink(missing_ok=True)
+    def disarm_stage(self, stage_name: str) -> bool:
+        """Return False if the process was first, and so has stopped or is about to."""
+        return _claim_failpoint(self._directory / stage_name)
 
     def is_armed(self, stage_name: str) -> bool:
         return (self._directory / stage_name).exists()
@@ -76,12 +77,17 @@ class Failpoints:
         temporary_path.replace(self._directory / _CLOCK_FILE)
 
 
-def _stop_if_armed(path: Path) -> None:
+def _claim_failpoint(path: Path) -> bool:
     try:
         path.unlink()
     except FileNotFoundError:
-        return
-    os.kill(os.getpid(), signal.SIGSTOP)
+        return False
+    return True
+
+
+def _stop_if_armed(path: Path) -> None:
+    if _claim_failpoint(path):
+        os.kill(os.getpid(), signal.SIGSTOP)
 
 
 def _wrap_method(method: Callable[..., Any], moment: str, path: Path) -> Callable[..., Any]:

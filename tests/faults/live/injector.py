@@ -29,6 +29,14 @@ DiskLoss = Literal["empty", "copy", "snapshot"]
 """A copy of the files shows in their metadata. A block-level snapshot leaves no trace on the machine."""
 
 
+def _has_stopped(process: psutil.Process) -> bool:
+    """A process can exit at any time, as etcd does before a rejoin. A paused supervisor does not reap it."""
+    try:
+        return process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
+    except psutil.NoSuchProcess:
+        return True
+
+
 class Injector:
     def __init__(
         self, testbed: Testbed, sandbox: Sandbox, failpoints: Mapping[str, Failpoints], rng: random.Random
@@ -73,12 +81,13 @@ class Injector:
         wait_until(
             lambda: not all(self.failpoints[n].is_armed(stage_name) for n in names), f"stage={stage_name}"
         )
-        name = next(name for name in names if not self.failpoints[name].is_armed(stage_name))
-        for other_name in names:
-            self.failpoints[other_name].disarm_stage(stage_name)
-        process = self.cluster.list_processes(name)[process_name]
-        wait_until(lambda: process.status() == psutil.STATUS_STOPPED, f"{process_name} to stop")
-        return name
+        # A standby closes the round as soon as it suspects the stopped leader, so several may have stopped.
+        stopped_names = [name for name in names if not self.failpoints[name].disarm_stage(stage_name)]
+        processes = [self.cluster.list_processes(name)[process_name] for name in stopped_names]
+        wait_until(lambda: all(map(_has_stopped, processes)), f"{process_name} to stop")
+        for process in processes[1:]:
+            process.send_signal(signal.SIGCONT)
+        return stopped_names[0]
 
     @contextlib.contextmanager
     def kill_replicas(self, names: Sequence[str]) -> Iterator[None]:
@@ -90,6 +99,10 @@ class Injector:
     @contextlib.contextmanager
     def pause_replicas(self, names: Sequence[str], process_name: str | None = None) -> Iterator[None]:
         """Stop one process of each replica, or all of them."""
+        wait_until(
+            lambda: all((process_name or "supervisor") in self.cluster.list_processes(n) for n in names),
+            f"{process_name} to start",
+        )
         processes = [
             process
             for name in names
@@ -97,9 +110,9 @@ class Injector:
             if process_name in (None, other_name)
         ]
         for process in processes:
-            process.send_signal(signal.SIGSTOP)
-        for process in processes:
-            wait_until(lambda p=process: p.status() == psutil.STATUS_STOPPED, "a process to stop")  # type: ignore[misc]
+            with contextlib.suppress(psutil.NoSuchProcess):
+                process.send_signal(signal.SIGSTOP)
+        wait_until(lambda: all(map(_has_stopped, processes)), "a process to stop")
         yield
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess):
