@@ -60,3 +60,12 @@ Tests that pass on a developer's `PATH` can fail in CI: two fixtures that etcd 3
 I guessed at a repair that ended first, and let the test accept the committed outcome once the repair had begun. That was wrong, and it failed again.
 The gateway caches 128 manifests, so it had answered correctly from memory, and the test passed only when the repair won the race. A probe showed that in 18 s.
 The test now keeps that manifest out of the cache, and also runs with the gateway as the first reader.
+
+## Races in the injector
+
+Both were found by reading, and `tests/faults/test_injector.py` shows them.
+
+- `stop_at_stage` arms every learner, and a standby closes the round as soon as it suspects the stopped leader. A second learner could thus stop too, and stay stopped until its supervisor killed it. The injector now resumes it.
+- `pause_replicas` waited 60 s for a process that had exited just before, since a paused supervisor leaves it a zombie. It also paused nothing if the process was being restarted.
+
+Not changed: `disk/bare_majority_snapshot` relies on the peers observing the disk's progress, twice a second, within two versions. `disk/corrupt_*` may hit unused bytes, and then passes.
