@@ -13,18 +13,18 @@ import sys
 import threading
 import time
 import urllib.request
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 from functools import partial
 from pathlib import Path
 
 from benchmarks.administration import measure_call, run_command
 from experiments.device_table import merge_reports
 from fleetgrad.config.replica import ReplicaConfig
-from fleetgrad.coordinator.entries import RolloutEntry
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.devices.table import DeviceTable
+from fleetgrad.storage.admin_index import count_admin_entries
 from fleetgrad.storage.archive import Archive
 
 STOP_COUNT = 4
@@ -38,21 +38,26 @@ def wait_for_counts(client: AdminClient, name: str, start_time: float) -> None:
 
 
 def measure_stops(cluster: LocalCluster, name: str) -> None:
-    """Each commit is timed from the start of its command."""
+    """Time the commits in the archive: those of a running client, and then those of new commands."""
+    directory = cluster.layout.directory
 
-    def run_stop(index: int) -> float:
-        run_command(cluster.layout.directory, f"rollout set 0 --label region={49 - index} --label model=3")
-        return round(time.time() - start_time, 2)
+    def call_client(region: int) -> None:
+        AdminClient(directory, 900).set_rollout(0, {"region": str(region), "model": "3"})
 
-    start_time = time.time()
-    with ThreadPoolExecutor(STOP_COUNT) as executor:
-        exit_seconds = sorted(executor.map(run_stop, range(STOP_COUNT)))
-    with contextlib.closing(Archive(cluster.configs[cluster.names[0]].archive_path, True)) as archive:
-        times = [entry.unix_time - start_time for entry in archive.iterate_admin_entries(RolloutEntry)]
-    commit_seconds = sorted(round(seconds, 2) for seconds in times if seconds > 0)
-    print(
-        json.dumps({"name": name, "commit_seconds": commit_seconds, "exit_seconds": exit_seconds}), flush=True
-    )
+    def run_stop(region: int) -> None:
+        run_command(directory, f"rollout set 0 --label region={region} --label model=3")
+
+    path = cluster.configs[cluster.names[0]].archive_path
+    for kind, commit_stop in (("client", call_client), ("command", run_stop)):
+        with contextlib.closing(Archive(path, True)) as archive, ThreadPoolExecutor(STOP_COUNT) as executor:
+            start_time, first_count, commit_seconds = time.monotonic(), count_admin_entries(archive.state), []
+            futures = [executor.submit(commit_stop, 49 - index) for index in range(STOP_COUNT)]
+            while wait(futures, 0.02).not_done:
+                archive.refresh_state()
+                new_count = count_admin_entries(archive.state) - first_count - len(commit_seconds)
+                commit_seconds += [round(time.monotonic() - start_time, 2)] * new_count
+        row = {"commit_seconds": commit_seconds, "exit_seconds": round(time.monotonic() - start_time, 2)}
+        print(json.dumps({"name": f"{name} by {kind}"} | row), flush=True)
 
 
 def read_until_stopped(directory: Path, is_stopped: threading.Event) -> None:
@@ -89,9 +94,9 @@ def measure_recovery(cluster: LocalCluster, names: list[str], reader_count: int)
             executor.submit(read_until_stopped, directory, is_stopped)
         measure_stops(cluster, "restore: stops")
         is_stopped.set()
-    wait_for_counts(client, "restore: counts", start_time)
+    for name in names:
+        wait_for_counts(AdminClient(directory, 900, name), f"restore: counts of {name}", start_time)
 
-    wait_for_counts(AdminClient(directory, 900, names[1]), "restore: second replica's counts", start_time)
     cluster.stop_replicas(*names)
     add_reports(config)
     start_replicas("restart", *names)
@@ -99,7 +104,10 @@ def measure_recovery(cluster: LocalCluster, names: list[str], reader_count: int)
         f"http://{config.address.host}:{config.address.metrics_port}/metrics",
         headers={"Authorization": f"Bearer {client.get_server_key().metrics_token}"},
     )
-    time.sleep(70)  # each table gets a checkpoint with the reports
+    for name in names:
+        while not sum(AdminClient(directory, 900, name).summarize_rollout().online_activity_counts.values()):
+            time.sleep(1)
+    time.sleep(20)
     for command in ("rollout set 0.5", "rollout set 1 --label region=7", "rollout set 0"):
         for line in (command, "rollout show", "agents suspects", "agents list --label region=none"):
             measure_call(line, partial(run_command, directory, line))
