@@ -13,7 +13,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.linalg import eigh
 
-from fleetgrad.arrays import BoolArray, FloatArray, IntArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray, map_in_threads
 from fleetgrad.coordinator.row_statistics import (
     DEVIATIONS_PER_MEDIAN_DEVIATION,
     FLEET_STATISTIC_COUNT,
@@ -74,7 +74,8 @@ class _Comparison(NamedTuple):
 
 def _sum_by_group(groups: IntArray, values: FloatArray, group_count: int) -> FloatArray:
     """The result is column-major, in which operations on few columns are several times faster."""
-    return np.array([np.bincount(groups, column, group_count) for column in values.T], float).T
+    sums = np.array(map_in_threads(lambda column: np.bincount(groups, column, group_count), values.T), float)
+    return sums.T
 
 
 def _number_devices(agent_indexes: IntArray) -> tuple[IntArray, IntArray]:
@@ -93,8 +94,9 @@ def _compare_devices(agent_indexes: IntArray, statistics: FloatArray, excluded: 
         return _Comparison(devices, np.empty(0), statistics, devices)
     all_counts, width = np.bincount(groups)[:, None], statistics.shape[1]
     all_means = _sum_by_group(groups, statistics, len(devices)) / all_counts
-    repeated_rows = np.flatnonzero(all_counts[groups, 0] > 1)
-    residuals = statistics[repeated_rows] - all_means[groups[repeated_rows]].astype(np.float32)
+    repeated_rows = np.flatnonzero((all_counts[:, 0] > 1).take(groups))
+    row_major_means = np.ascontiguousarray(all_means, np.float32)
+    residuals = statistics.take(repeated_rows, 0) - row_major_means.take(groups.take(repeated_rows), 0)
     # The added terms give the statistics' own unit variance while no device has a second row.
     within = (residuals.T @ residuals + np.eye(width)) / (len(groups) - len(devices) + 1)
     sample = slice(None, None, 1 + len(devices) // _MAX_FITTED_DEVICE_COUNT)
@@ -191,7 +193,7 @@ def score_devices(
     lag_bins = np.sqrt(lags).astype(np.int64)
     offsets = _fit_lag_offsets(agent_indexes, lag_bins, statistics, excluded)
     devices, distances, deviations, _ = _compare_devices(
-        agent_indexes, statistics - offsets[lag_bins], excluded
+        agent_indexes, statistics - offsets.take(lag_bins, 0), excluded
     )
     if len(devices) == 0 or statistics.shape[1] <= FLEET_STATISTIC_COUNT:
         return DeviceScores(devices, distances, deviations)

@@ -89,7 +89,7 @@ class _RecentTotals:
     def __init__(self, archive: Archive, hours: float, is_admitted: BoolArray) -> None:
         (rounds, self.is_sampled), size = _read_newest_rounds(archive, hours), len(is_admitted)
         self.round_count = len(rounds)
-        records = np.concatenate([np.empty(0, _RECORD), *rounds])
+        records = np.frombuffer(b"".join(round_records.data for round_records in rounds), _RECORD)
         indexes, codes = records["agent_index"].astype(np.int64), records["code"]
         has_statistics = ~np.isnan(records["statistics"][:, 0])
         is_counted = ~records["was_quarantined"]
@@ -107,7 +107,10 @@ class _RecentTotals:
         if not is_scored.any():  # The learner has no simulator, or is of release 0.5.0.
             statistics, is_scored = statistics[:, :FLEET_STATISTIC_COUNT], has_statistics
         self._devices, scores, self._deviations = score_devices(
-            indexes[is_scored], records["lag"][is_scored], statistics[is_scored], np.flatnonzero(~is_admitted)
+            indexes[is_scored],
+            records["lag"][is_scored],
+            statistics.compress(is_scored, 0),
+            np.flatnonzero(~is_admitted),
         )
         self.scores: FloatArray = np.full(size, -np.inf)
         """Minus infinity for a device without statistics."""
