@@ -57,6 +57,8 @@ class Archive:
         self.partitions = PartitionStore(database)
         self.entries = EntryStore(database, self.partitions)
         self.agents = AgentStore(database)
+        self.defers_agents = False
+        """If set, entries do not change `agents`, and `agent_bulk_load.load_agents` must follow."""
         self.decisions = DecisionStore(database, self.entries, self.partitions)
         self._quarantine = QuarantineStore(self.entries)
         self._policy_store: PolicyStore | None = None
@@ -172,6 +174,8 @@ class Archive:
 
     def index_admin_entry(self, record_id: int, entry: Entry, entry_hash: bytes, version: int) -> None:
         self.entries.add_admin_record(record_id, entry, entry_hash, version)
+        if self.defers_agents:
+            return
         match entry.body:
             case Enrolment(devices=devices):
                 self.agents.add_devices(devices)

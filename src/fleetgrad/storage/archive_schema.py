@@ -24,7 +24,13 @@ def compute_agent_checksum(index: int, agent_id: int, name: str, public_key: byt
     return zlib.crc32(f"{index} {agent_id}'{name}'X'{public_key.hex().upper()}''{labels_json}'".encode())
 
 
-_FORMAT_1_SCHEMA = """
+AGENT_ID_INDEXES = {
+    f"{table}_by_id": f"CREATE UNIQUE INDEX {table}_by_id ON {table} (agent_id);"
+    for table in ("agents", "agent_checksums")
+}
+"""A bulk load drops them. An archive that a release before 0.9.0 created has constraints instead."""
+
+_FORMAT_1_SCHEMA = f"""
 -- The log itself, without the rounds that the snapshot replaces.
 CREATE TABLE entries (entry_index INTEGER PRIMARY KEY, data BLOB NOT NULL);
 CREATE TABLE state (id INTEGER PRIMARY KEY CHECK (id = 1), head_index INTEGER NOT NULL, data BLOB NOT NULL);
@@ -36,13 +42,14 @@ CREATE TABLE checkpoints (
 );
 CREATE TABLE agents (
     agent_index INTEGER PRIMARY KEY,
-    agent_id INTEGER NOT NULL UNIQUE,
+    agent_id INTEGER NOT NULL,
     name TEXT NOT NULL,
     public_key BLOB NOT NULL,
     labels_json TEXT NOT NULL,
     is_revoked INTEGER NOT NULL DEFAULT 0
 );
 CREATE INDEX revoked_agents ON agents (agent_index) WHERE is_revoked;
+{AGENT_ID_INDEXES["agents_by_id"]}
 """
 
 # SQLite has no checksums. Format 2 adds these tables, against which reads verify the others, and their
@@ -50,14 +57,17 @@ CREATE INDEX revoked_agents ON agents (agent_index) WHERE is_revoked;
 _REDUNDANT_TABLES = {
     "state_checksums": ("id INTEGER PRIMARY KEY, checksum INTEGER", "id, crc32(data) AS checksum FROM state"),
     "agent_checksums": (
-        "agent_index INTEGER PRIMARY KEY, agent_id INTEGER UNIQUE, checksum INTEGER",
+        "agent_index INTEGER PRIMARY KEY, agent_id INTEGER, checksum INTEGER",
         f"agent_index, agent_id, {AGENT_CHECKSUM} AS checksum FROM agents",
     ),
     "revocations": ("agent_index INTEGER PRIMARY KEY", "agent_index FROM agents WHERE is_revoked"),
 }
-_FORMAT_2_CHANGES = "".join(
-    f"CREATE TABLE {name} ({columns}); INSERT INTO {name} SELECT {query};"
-    for name, (columns, query) in _REDUNDANT_TABLES.items()
+_FORMAT_2_CHANGES = (
+    "".join(
+        f"CREATE TABLE {name} ({columns}); INSERT INTO {name} SELECT {query};"
+        for name, (columns, query) in _REDUNDANT_TABLES.items()
+    )
+    + AGENT_ID_INDEXES["agent_checksums_by_id"]
 )
 _FORMAT_1_VIEWS = "".join(
     f"CREATE TEMP VIEW {name} AS SELECT {query};" for name, (_, query) in _REDUNDANT_TABLES.items()

@@ -1,19 +1,23 @@
 """Reading a repository into an archive."""
 
+import contextlib
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 
 from fleetgrad.errors import InputError
-from fleetgrad.repository.errors import DamagedRepositoryError
+from fleetgrad.repository.errors import DamagedRepositoryError, RepositoryError
 from fleetgrad.repository.log import Repository
 from fleetgrad.repository.objects import LogObject
 from fleetgrad.repository.snapshots import SNAPSHOT_PREFIX, format_index_key, iterate_parts, list_indexes
+from fleetgrad.storage.agent_bulk_load import load_agents
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.snapshot_parts import load_snapshot
 
 _TRANSACTION_BYTES = 128 << 20
 _PAGE_CACHE_KIB = 1 << 20
 """Enrolments change random pages of two indexes. With both limits, each page is written only a few times."""
+_UNSYNCED_TRANSACTION_BYTES = 1 << 19
+"""Less than the prefetched objects, so that the download continues during a transaction."""
 
 logger = logging.getLogger(__name__)
 
@@ -37,13 +41,14 @@ def _load_latest_snapshot(repository: Repository, archive: Archive, head: LogObj
 def _append_objects(repository: Repository, archive: Archive, log_objects: Iterable[LogObject]) -> None:
     """If an object cannot be read, `archive` still gets those before it."""
     entries, byte_count = list[bytes](), 0
+    max_bytes = _UNSYNCED_TRANSACTION_BYTES if archive.defers_agents else _TRANSACTION_BYTES
     try:
         for log_object in log_objects:
             if log_object.is_skip:
                 raise _create_skip_error(repository, log_object)
             entries += log_object.entries
             byte_count += sum(map(len, log_object.entries))
-            if byte_count >= _TRANSACTION_BYTES:
+            if byte_count >= max_bytes:
                 batch, entries, byte_count = entries, [], 0
                 archive.append_entries(batch)
     finally:
@@ -65,18 +70,42 @@ def _extend_archive(repository: Repository, archive: Archive, head: LogObject) -
     _append_objects(repository, archive, repository.iterate_objects(previous, head.sequence))
 
 
+@contextlib.contextmanager
+def _fill_empty_archive(archive: Archive) -> Iterator[None]:
+    """Write each page once, without a sync. After a `RepositoryError`, `archive` has a prefix of the log."""
+    execute = archive.connection.execute
+    [(synchronous,)] = execute("PRAGMA synchronous").fetchall()
+    archive.connection.executescript("PRAGMA synchronous = OFF; PRAGMA journal_mode = MEMORY;")
+
+    def complete_archive() -> None:
+        archive.defers_agents = False
+        load_agents(archive)
+        archive.connection.executescript(f"PRAGMA journal_mode = WAL; PRAGMA synchronous = {synchronous};")
+
+    archive.defers_agents = True
+    try:
+        yield
+    except RepositoryError:
+        complete_archive()
+        raise
+    complete_archive()
+
+
 def download_log(repository: Repository, archive: Archive, head: LogObject | None = None) -> LogObject:
     """Extend `archive` through `head`, by default the last object, in bounded memory. Return `head`.
 
-    An empty archive starts from the latest snapshot.
+    An empty archive starts from the latest snapshot. The caller syncs its file, and discards it after a crash
+    or any error but a `RepositoryError`.
     """
     head = head or repository.read_head()
-    archive.connection.execute(f"PRAGMA cache_size = -{_PAGE_CACHE_KIB}")
-    archive.decisions.range_index = (
-        0 if archive.head_index else _load_latest_snapshot(repository, archive, head)
-    )
-    try:
+    if archive.head_index:
+        archive.connection.execute(f"PRAGMA cache_size = -{_PAGE_CACHE_KIB}")
         _extend_archive(repository, archive, head)
-    finally:
-        archive.decisions.range_index = 0  # the snapshot's writer may have had entries that are now lost
+        return head
+    with _fill_empty_archive(archive):
+        archive.decisions.range_index = _load_latest_snapshot(repository, archive, head)
+        try:
+            _extend_archive(repository, archive, head)
+        finally:
+            archive.decisions.range_index = 0  # the snapshot's writer may have had entries that are now lost
     return head

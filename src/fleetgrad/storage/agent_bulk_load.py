@@ -1,0 +1,185 @@
+"""Deriving the empty agent tables from all of an archive's entries at once (journal/decisions/takeover-speed.md).
+
+Applying each entry changes a random page of two indexes for each device, on one core. Here, child processes
+write the rows of the new devices, and the indexes are sorted afterwards.
+
+Invariant: the tables equal those of applying each entry in order. `AgentStore` writes every row. The first
+enrolment of an ID fixes its agent index, and no later enrolment or revocation changes another device. So those
+can follow all first enrolments, in their own order, if a revocation omits the indexes that did not exist yet.
+"""
+
+import contextlib
+import multiprocessing
+import os
+import signal
+import threading
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import BrokenExecutor, Executor, Future, ProcessPoolExecutor
+from itertools import compress
+from typing import Any, TypeVar
+
+import numpy as np
+import numpy.typing as npt
+
+from fleetgrad.arrays import IntArray, count_threads
+from fleetgrad.coordinator.entries import Device, Enrolment, Revocation, decode_entry
+from fleetgrad.errors import FleetgradError
+from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.storage.admin_index import AdminRecord
+from fleetgrad.storage.agent_store import AgentStore
+from fleetgrad.storage.archive import Archive
+from fleetgrad.storage.archive_database import ArchiveDatabase
+from fleetgrad.storage.archive_schema import AGENT_ID_INDEXES, IN_MEMORY
+
+Result = TypeVar("Result")
+Mask = npt.NDArray[np.bool_]
+
+_BATCH_BYTES = 1 << 19
+_MIN_PARALLEL_BYTES = 1 << 24
+"""Loading less is faster than starting the child processes."""
+_TABLES = ("agents", "agent_checksums")
+
+
+def _decode_devices(entries: list[bytes]) -> list[Device]:
+    bodies = (decode_entry(data).body for data in entries)
+    return [device for body in bodies if isinstance(body, Enrolment) for device in body.devices]
+
+
+def _compute_agent_ids(entries: list[bytes]) -> list[IntArray]:
+    return [
+        np.fromiter((compute_agent_id(device.name) for device in _decode_devices([data])), np.int64)
+        for data in entries
+    ]
+
+
+def _serialize_new_devices(entries: list[bytes], is_new: Mask, last_index: int) -> bytes:
+    """Return a database with the rows of the new devices, whose agent indexes follow `last_index`."""
+    database = ArchiveDatabase(IN_MEMORY, read_only=False, reports_damage=False)
+    with contextlib.closing(connection := database.connection):
+        connection.execute("INSERT INTO agents VALUES (?, -1, '', x'', '', 0)", (last_index,))
+        connection.execute("INSERT INTO agent_checksums VALUES (?, -1, 0)", (last_index,))
+        AgentStore(database).add_devices(list(compress(_decode_devices(entries), is_new.tolist())))
+        for table in _TABLES:
+            connection.execute(f"DELETE FROM {table} WHERE agent_index = ?", (last_index,))
+        connection.commit()
+        return connection.serialize()
+
+
+def _exit_with_parent() -> None:
+    def wait_for_parent() -> None:
+        if parent := multiprocessing.parent_process():
+            parent.join()
+            os._exit(1)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    threading.Thread(target=wait_for_parent, daemon=True).start()
+
+
+def _map_in_order(
+    executor: Executor | None, function: Callable[..., Result], arguments: Iterable[tuple[Any, ...]]
+) -> Iterator[Result]:
+    """Unlike `Executor.map`, hold only a bounded count of arguments and results."""
+    futures = deque[Future[Result]]()
+    for argument in arguments:
+        if executor is None:
+            yield function(*argument)
+            continue
+        futures.append(executor.submit(function, *argument))
+        if len(futures) > 4 * count_threads():
+            yield futures.popleft().result()
+    yield from (future.result() for future in futures)
+
+
+def _split_records(archive: Archive, records: list[AdminRecord]) -> list[list[AdminRecord]]:
+    """A batch ends with the entry that reaches `_BATCH_BYTES`."""
+    batches, byte_count = list[list[AdminRecord]](), _BATCH_BYTES
+    for record in records:
+        if byte_count >= _BATCH_BYTES:
+            batches.append([])
+            byte_count = 0
+        batches[-1].append(record)
+        byte_count += archive.entries.read_entry_size(record)
+    return batches
+
+
+def _find_first_enrolments(agent_ids: list[IntArray]) -> list[Mask]:
+    all_ids = np.concatenate(agent_ids)
+    is_new = np.zeros(len(all_ids), np.bool_)
+    is_new[np.unique(all_ids, return_index=True)[1]] = True
+    return np.split(is_new, np.cumsum([len(ids) for ids in agent_ids[:-1]], dtype=np.intp))
+
+
+def _copy_rows(archive: Archive, databases: Iterable[bytes]) -> None:
+    connection = archive.connection
+    for name in AGENT_ID_INDEXES:
+        connection.execute(f"DROP INDEX {name}")
+    connection.execute("ATTACH ':memory:' AS batch")
+    for data in databases:
+        connection.deserialize(data, name="batch")
+        with archive.write_transaction():
+            for table in _TABLES:
+                connection.execute(f"INSERT INTO main.{table} SELECT * FROM batch.{table}")
+    connection.execute("DETACH batch")
+    connection.execute(f"PRAGMA threads = {count_threads()}")
+    for statement in AGENT_ID_INDEXES.values():
+        connection.execute(statement)
+
+
+def _insert_new_devices(
+    archive: Archive, records: list[AdminRecord], executor: Executor | None
+) -> dict[AdminRecord, Mask]:
+    """Return which devices of each enrolment were new."""
+    batches = _split_records(archive, records)
+
+    def read_entries(batch: list[AdminRecord]) -> list[bytes]:
+        return list(map(archive.entries.read_admin_entry, batch))
+
+    results = _map_in_order(executor, _compute_agent_ids, zip(map(read_entries, batches)))
+    agent_ids = [ids for result in results for ids in result]
+    masks = dict(zip(records, _find_first_enrolments(agent_ids), strict=True))
+
+    def iterate_arguments() -> Iterator[tuple[list[bytes], Mask, int]]:
+        last_index = 0
+        for batch in batches:
+            if (is_new := np.concatenate([masks[record] for record in batch])).any():
+                yield read_entries(batch), is_new, last_index
+                last_index += int(is_new.sum())
+
+    _copy_rows(archive, _map_in_order(executor, _serialize_new_devices, iterate_arguments()))
+    return masks
+
+
+@contextlib.contextmanager
+def _start_processes(byte_count: int) -> Iterator[Executor | None]:
+    if byte_count < _MIN_PARALLEL_BYTES or count_threads() == 1:
+        yield None
+        return
+    context = multiprocessing.get_context("spawn")
+    try:
+        with ProcessPoolExecutor(count_threads(), context, _exit_with_parent) as executor:
+            yield executor
+    except BrokenExecutor as error:
+        raise FleetgradError(f"a child process that loads the enrolled devices failed: {error}") from error
+
+
+def load_agents(archive: Archive) -> None:
+    """Apply the entries that `archive.defers_agents` skipped. After an error, discard `archive`."""
+    records = archive.entries.admin_index.list_records(0, archive.state) if archive.head_index else []
+    if not (enrolments := [record for record in records if record.has_body_type((Enrolment,))]):
+        return
+    with _start_processes(sum(map(archive.entries.read_entry_size, enrolments))) as executor:
+        masks = _insert_new_devices(archive, enrolments, executor)
+    enrolled_count = 0
+    for record in records:
+        if (is_new := masks.get(record)) is not None:
+            enrolled_count += int(is_new.sum())
+            if not is_new.all():
+                devices = _decode_devices([archive.entries.read_admin_entry(record)])
+                with archive.write_transaction():
+                    archive.agents.add_devices(list(compress(devices, (~is_new).tolist())))
+        elif record.has_body_type((Revocation,)):
+            body = decode_entry(archive.entries.read_admin_entry(record)).body
+            assert isinstance(body, Revocation)
+            with archive.write_transaction():
+                archive.agents.revoke_agents([i for i in body.agent_indexes if i <= enrolled_count])
