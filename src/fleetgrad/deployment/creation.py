@@ -6,6 +6,7 @@ import shutil
 import sqlite3
 import time
 from collections.abc import Callable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
@@ -318,8 +319,8 @@ def _distribute_archive(
     ]
     for path in paths:
         create_directory_durably(path.parent)
-    for path in paths[1:]:
-        sync_path(shutil.copyfile(archive_path, path))
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(lambda path: sync_path(shutil.copyfile(archive_path, path)), paths[1:]))
     archive_path.rename(paths[0])
     for path in paths:
         sync_path(path.parent)

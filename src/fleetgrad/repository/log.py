@@ -35,7 +35,8 @@ from fleetgrad.repository.objects import (
 )
 from fleetgrad.repository.stores import Store
 
-_PREFETCH_COUNT = 16
+_MIN_PREFETCH_COUNT, _MAX_PREFETCH_COUNT, _PREFETCH_BYTES = 16, 64, 2 << 20
+"""The object of a round is small, so the store's latency limits the rate of reading an old log."""
 _MAX_DAMAGED_COUNT = 16
 _ABSENT_KEY = f"{LOG_PREFIX}/absent"
 
@@ -193,12 +194,16 @@ class Repository:
             expected_hash = decode_entry(data).parent_hash
 
     def _prefetch_objects(self, sequences: range) -> Iterator[LogObject]:
-        futures = deque[Future[LogObject]]()
-        with ThreadPoolExecutor(_PREFETCH_COUNT) as executor:
+        futures, max_count = deque[Future[LogObject]](), _MIN_PREFETCH_COUNT
+        with ThreadPoolExecutor(_MAX_PREFETCH_COUNT) as executor:
             for sequence in sequences:
                 futures.append(executor.submit(self.read_object, sequence))
-                if len(futures) == _PREFETCH_COUNT:
-                    yield futures.popleft().result()
+                while len(futures) >= max_count:
+                    yield (log_object := futures.popleft().result())
+                    fitting_count = _PREFETCH_BYTES // (sum(map(len, log_object.entries)) + 1)
+                    max_count = max(
+                        min(fitting_count, max_count + 1, _MAX_PREFETCH_COUNT), _MIN_PREFETCH_COUNT
+                    )
             yield from (future.result() for future in futures)
 
     def _check_successor(self, parent: LogObject, child: LogObject) -> None:

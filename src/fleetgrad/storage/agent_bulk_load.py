@@ -1,10 +1,10 @@
-"""Deriving the empty agent tables from all of an archive's entries at once (journal/decisions/takeover-speed.md).
+"""Deriving the empty agent tables from all entries at once. See journal/decisions/takeover-speed.md.
 
 Applying each entry changes a random page of two indexes for each device, on one core. Here, child processes
 write the rows of the new devices, and the indexes are sorted afterwards.
 
 Invariant: the tables equal those of applying each entry in order. `AgentStore` writes every row. The first
-enrolment of an ID fixes its agent index, and no later enrolment or revocation changes another device. So those
+enrolment of an ID fixes its agent index, and no later change affects another device. So later changes
 can follow all first enrolments, in their own order, if a revocation omits the indexes that did not exist yet.
 """
 
@@ -12,11 +12,12 @@ import contextlib
 import multiprocessing
 import os
 import signal
+import sqlite3
 import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import BrokenExecutor, Executor, Future, ProcessPoolExecutor
-from itertools import compress
+from itertools import chain, compress
 from typing import Any, TypeVar
 
 import numpy as np
@@ -35,7 +36,7 @@ from fleetgrad.storage.archive_schema import AGENT_ID_INDEXES, IN_MEMORY
 Result = TypeVar("Result")
 Mask = npt.NDArray[np.bool_]
 
-_BATCH_BYTES = 1 << 19
+_BATCH_BYTES = 1 << 20
 _MIN_PARALLEL_BYTES = 1 << 24
 """Loading less is faster than starting the child processes."""
 _TABLES = ("agents", "agent_checksums")
@@ -53,15 +54,18 @@ def _compute_agent_ids(entries: list[bytes]) -> list[IntArray]:
     ]
 
 
-def _serialize_new_devices(entries: list[bytes], is_new: Mask, last_index: int) -> bytes:
+def _drop_indexes(connection: sqlite3.Connection) -> None:
+    for name in AGENT_ID_INDEXES:
+        connection.execute(f"DROP INDEX {name}")
+
+
+def _serialize_new_devices(entries: list[bytes], agent_ids: IntArray, is_new: Mask, last_index: int) -> bytes:
     """Return a database with the rows of the new devices, whose agent indexes follow `last_index`."""
     database = ArchiveDatabase(IN_MEMORY, read_only=False, reports_damage=False)
     with contextlib.closing(connection := database.connection):
-        connection.execute("INSERT INTO agents VALUES (?, -1, '', x'', '', 0)", (last_index,))
-        connection.execute("INSERT INTO agent_checksums VALUES (?, -1, 0)", (last_index,))
-        AgentStore(database).add_devices(list(compress(_decode_devices(entries), is_new.tolist())))
-        for table in _TABLES:
-            connection.execute(f"DELETE FROM {table} WHERE agent_index = ?", (last_index,))
+        _drop_indexes(connection)
+        devices = list(compress(_decode_devices(entries), is_new.tolist()))
+        AgentStore(database).insert_devices(last_index, agent_ids[is_new].tolist(), devices)
         connection.commit()
         return connection.serialize()
 
@@ -112,8 +116,7 @@ def _find_first_enrolments(agent_ids: list[IntArray]) -> list[Mask]:
 
 def _copy_rows(archive: Archive, databases: Iterable[bytes]) -> None:
     connection = archive.connection
-    for name in AGENT_ID_INDEXES:
-        connection.execute(f"DROP INDEX {name}")
+    _drop_indexes(connection)
     connection.execute("ATTACH ':memory:' AS batch")
     for data in databases:
         connection.deserialize(data, name="batch")
@@ -136,14 +139,14 @@ def _insert_new_devices(
         return list(map(archive.entries.read_admin_entry, batch))
 
     results = _map_in_order(executor, _compute_agent_ids, zip(map(read_entries, batches)))
-    agent_ids = [ids for result in results for ids in result]
-    masks = dict(zip(records, _find_first_enrolments(agent_ids), strict=True))
+    agent_ids = dict(zip(records, chain.from_iterable(results), strict=True))
+    masks = dict(zip(records, _find_first_enrolments(list(agent_ids.values())), strict=True))
 
-    def iterate_arguments() -> Iterator[tuple[list[bytes], Mask, int]]:
+    def iterate_arguments() -> Iterator[tuple[list[bytes], IntArray, Mask, int]]:
         last_index = 0
         for batch in batches:
             if (is_new := np.concatenate([masks[record] for record in batch])).any():
-                yield read_entries(batch), is_new, last_index
+                yield read_entries(batch), np.concatenate([agent_ids[r] for r in batch]), is_new, last_index
                 last_index += int(is_new.sum())
 
     _copy_rows(archive, _map_in_order(executor, _serialize_new_devices, iterate_arguments()))

@@ -49,24 +49,28 @@ class AgentStore:
         )
         if last_index != copied_index:
             return False
-        indexes = range((last_index or 0) + 1, (last_index or 0) + 1 + len(devices))
-        names, public_keys = [d.name for d in devices], [d.public_key for d in devices]
-        labels = _LABEL_ENCODER.encode_lines([d.labels for d in devices]).decode().split("\n")[:-1]
-        checksums = list(map(compute_agent_checksum, indexes, agent_ids, names, public_keys, labels))
-        if "\0" in "".join(names):  # SQLite's `quote` ends there
-            return False
         execute("SAVEPOINT enrolment")
         try:
-            self._insert_rows(
-                "agents (agent_id, name, public_key, labels_json)", agent_ids, names, public_keys, labels
-            )
-            self._insert_rows("agent_checksums", indexes, agent_ids, checksums)
+            self.insert_devices(last_index or 0, agent_ids, devices)
         except sqlite3.IntegrityError:
             execute("ROLLBACK TO enrolment")
             execute("RELEASE enrolment")
             return False
         execute("RELEASE enrolment")
         return True
+
+    def insert_devices(self, last_index: int, agent_ids: list[int], devices: Sequence[Device]) -> None:
+        """Add new devices with distinct `agent_ids`, at the agent indexes after `last_index`."""
+        indexes = range(last_index + 1, last_index + 1 + len(devices))
+        names, public_keys = [d.name for d in devices], [d.public_key for d in devices]
+        labels = _LABEL_ENCODER.encode_lines([d.labels for d in devices]).decode().split("\n")[:-1]
+        quoted_names = names
+        if "\0" in "".join(names):  # SQLite's `quote` ends there
+            quoted_names = [name.partition("\0")[0] for name in names]
+        checksums = list(map(compute_agent_checksum, indexes, agent_ids, quoted_names, public_keys, labels))
+        table = "agents (agent_index, agent_id, name, public_key, labels_json)"
+        self._insert_rows(table, indexes, agent_ids, names, public_keys, labels)
+        self._insert_rows("agent_checksums", indexes, agent_ids, checksums)
 
     def _insert_rows(self, table: str, *columns: Sequence[object]) -> None:
         """One statement for many rows halves the cost of a row, and releases the GIL less often."""
