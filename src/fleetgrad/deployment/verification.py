@@ -1,8 +1,10 @@
 """Verifying a copy of the log from its first entry, without holding it in memory."""
 
+import threading
 from collections.abc import Callable, Iterable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from functools import partial
-from itertools import chain, takewhile
+from itertools import chain, repeat, takewhile
 from pathlib import Path
 
 import msgspec
@@ -120,31 +122,47 @@ def _iterate_archiver_pages(
 
 
 def verify_replicas(directory: Path) -> VerificationReport:
-    """Verify every replica's archive up to the current head.
+    """Verify every replica's archive up to the current head, all at once.
 
-    Equal head hashes imply equal entries, so the weights are rebuilt for one archive only.
+    Equal head hashes imply equal entries, so the weights are rebuilt only until one archive passes.
     """
     cluster_client = AdminClient(directory)
     head_index = cluster_client.get_head_index()
     is_rehearsal = find_rehearsal_index(cluster_client) is not None
     first_index = cluster_client.send_request(GetFirstIndex(), int) if is_rehearsal else 1
-    verified_log: LogSummary | None = None
-    results = []
     states = {replica.name: replica.state for replica in cluster_client.get_status().replicas}
     known_names = {replica.name for replica in cluster_client.replicas}
-    for name, state in states.items():
-        if state == STORAGE_ONLY_STATE or name not in known_names:
-            read_pages = partial(_iterate_archiver_pages, cluster_client, name, first_index, head_index)
+    is_cancelled = threading.Event()
+
+    def read_pages(name: str) -> Iterator[list[bytes]]:
+        if states[name] == STORAGE_ONLY_STATE or name not in known_names:
+            pages = _iterate_archiver_pages(cluster_client, name, first_index, head_index)
         else:
             client = AdminClient(directory, _REPLICA_TIMEOUT_SECONDS, name)
-            read_pages = partial(client.iterate_entry_pages, first_index, head_index)
+            pages = client.iterate_entry_pages(first_index, head_index)
+        return takewhile(lambda _: not is_cancelled.is_set(), pages)
+
+    def verify_replica(name: str, checks_policies: bool) -> LogSummary | str:
         try:
             if first_index > 1:
-                log = verify_retained_log(cluster_client, read_pages(), first_index)
-            else:
-                log = verify_log(read_pages, checks_policies=verified_log is None)
+                return verify_retained_log(cluster_client, read_pages(name), first_index)
+            return verify_log(partial(read_pages, name), checks_policies)
         except (ChainError, InputError, UnavailableError) as error:
-            results.append(ReplicaVerification(name, str(error)))
+            return str(error)
+
+    with ThreadPoolExecutor(len(states)) as executor:
+        try:
+            logs = list(executor.map(verify_replica, states, chain([True], repeat(False))))
+        except BaseException:
+            is_cancelled.set()
+            raise
+    verified_log: LogSummary | None = None
+    results = []
+    for offset, (name, log) in enumerate(zip(states, logs, strict=True)):
+        if offset and verified_log is None and isinstance(log, LogSummary):
+            log = verify_replica(name, checks_policies=True)
+        if isinstance(log, str):
+            results.append(ReplicaVerification(name, log))
             continue
         verified_log = verified_log or log
         problem = f"head_hash={log.head_hash} differs from {verified_log.head_hash}"
