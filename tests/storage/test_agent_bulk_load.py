@@ -19,6 +19,7 @@ from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_schema import IN_MEMORY
 from fleetgrad.storage.repository_download import download_log
 from tests.storage.logs import create_coordinator
+from tests.storage.pruned_log import PrunedLog
 
 GENESIS = create_coordinator(IN_MEMORY).archive.read_entries(1, 1)
 NAMES = [*"abcdefgh", "a'", "a\0b", "é\n", "aa", "bb"]
@@ -95,7 +96,8 @@ def test_killed_child_process_fails_the_load(parallel_archives, monkeypatch):
         load_agents(parallel_archives[1])
 
 
-def test_download_that_fails_has_the_devices_of_its_prefix_and_a_durable_mode(log, monkeypatch):
+def test_download_that_fails_has_the_devices_of_its_prefix_and_a_durable_mode(tmp_path, monkeypatch):
+    log = PrunedLog(tmp_path)
     for name in "abc":
         log.coordinator.commit(Enrolment([Device(name, bytes(32))]))
         log.upload_log()
