@@ -93,6 +93,7 @@ def create_cluster(
     extra_files: Mapping[str, bytes] = {},
     replica_settings: Mapping[str, Any] = {},
     earlier_private_keys: tuple[bytes, ...] = (),
+    moves_source: bool = False,
 ) -> ClusterLayout:
     """Write a cluster's credentials, configuration and initial archives, and upload its log.
 
@@ -107,6 +108,7 @@ def create_cluster(
         extra_files: Contents by their paths in `directory`.
         replica_settings: Further keys of each `replica.toml`.
         earlier_private_keys: Those that open the log's repositories. A test cluster does not get them.
+        moves_source: Rename `source`, which must be a closed archive on the same file system.
     """
     layout = ClusterLayout(directory.absolute())
     if repository_url is not None and Path(normalize_url(repository_url)).is_relative_to(layout.directory):
@@ -130,6 +132,8 @@ def create_cluster(
                 },
             )
             create_link = partial(staging.create_repository, repository_url, bytes(server_key), deployment)
+            if isinstance(source, Path):
+                _adopt_archive(source, archive_path, moves_source)
             _write_log(
                 archive_path,
                 source,
@@ -320,7 +324,9 @@ def _distribute_archive(
     for path in paths:
         create_directory_durably(path.parent)
     with ThreadPoolExecutor() as executor:
-        list(executor.map(lambda path: sync_path(shutil.copyfile(archive_path, path)), paths[1:]))
+        copies = executor.map(lambda path: sync_path(shutil.copyfile(archive_path, path)), paths[1:])
+        sync_path(archive_path)
+        list(copies)
     archive_path.rename(paths[0])
     for path in paths:
         sync_path(path.parent)
@@ -344,6 +350,20 @@ def _create_key_change(
     return create_restored_keys(archive, keys, private_key, time.time(), earlier_private_keys)
 
 
+def _adopt_archive(source: Path, path: Path, moves_source: bool) -> None:
+    """A write-ahead log beside `source` may have entries, which a rename would omit."""
+    moves_source = moves_source and not source.with_name(f"{source.name}-wal").exists()
+    verify_archive(source, is_complete=not is_large_archive(source))
+    with contextlib.closing(Archive(source, read_only=True)) as source_archive:
+        if source_archive.head_index == 0:
+            raise InputError(f"archive={source} has no entries")
+        if not moves_source:
+            with contextlib.closing(sqlite3.connect(path)) as connection:
+                source_archive.connection.backup(connection)
+    if moves_source:
+        source.rename(path)
+
+
 def _write_log(
     path: Path,
     source: JobConfig | Path,
@@ -354,15 +374,6 @@ def _write_log(
     earlier_private_keys: tuple[bytes, ...],
 ) -> None:
     """`create_link` is called last, so that an invalid `source` leaves no repository behind."""
-    if isinstance(source, Path):
-        verify_archive(source, is_complete=not is_large_archive(source))
-        with (
-            contextlib.closing(Archive(source, read_only=True)) as source_archive,
-            contextlib.closing(sqlite3.connect(path)) as connection,
-        ):
-            if source_archive.head_index == 0:
-                raise InputError(f"archive={source} has no entries")
-            source_archive.connection.backup(connection)
     with contextlib.closing(Archive(path)) as archive:
         bodies: list[EntryBody] = []
         if not isinstance(source, Path):

@@ -53,7 +53,7 @@ def restore_repository(store: Store, recovery_key: bytes, request: RestoreReques
     if report := _find_completed_takeover(store.url, request):
         return report
     with reserve_archive_path(request.directory) as path, contextlib.closing(Archive(path)) as archive:
-        archive.connection.execute("PRAGMA synchronous = OFF")  # the cluster gets synced copies of it
+        archive.connection.execute("PRAGMA synchronous = OFF")  # `write_cluster` syncs the file
         secrets = repository.read_secrets(recovery_key)
         # An earlier restore may have replaced the key without recording the one before it.
         epochs = range(repository.read_head().epoch if request.replaces_server_key else 0)

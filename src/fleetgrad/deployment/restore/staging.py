@@ -265,7 +265,12 @@ class StagedRestore:
     def write_cluster(
         self, archive_path: Path, extra_files: Mapping[str, bytes], public_key: bytes
     ) -> RestoreReport:
-        """The directory appears atomically. This account records a fork under the old `public_key`."""
+        """Close the archive, and move it into the directory, which appears atomically.
+
+        This account records a fork under the old `public_key`.
+        """
+        report = self.create_report()
+        self._archive.close()
         layout = create_cluster(
             self._request.directory,
             archive_path,
@@ -276,12 +281,13 @@ class StagedRestore:
             extra_files=extra_files,
             earlier_private_keys=tuple(self._keys.list_keys(self._last_state)),
             repository_url=self._request.new_repository_url,
+            moves_source=True,
             replica_settings={
                 "retention_days": self._deployment.retention_days,
                 "trusts_directory_repository": self._deployment.trusts_directory_repository,
             },
         )
-        report = replace(self.create_report(), repository=read_repository_url(layout))
+        report = replace(report, repository=read_repository_url(layout))
         for fork in self._archive.state.forks:
             with contextlib.suppress(RepositoryError):  # the cluster's archivers keep trying
                 write_fork_record(open_store(fork.url), fork, report.repository)
