@@ -1,7 +1,7 @@
 """Show when each phase of a round ended on the replicas and gateway workers, and what it waited for.
 
 Start the replicas with FLEETGRAD_TIMELINE=1, and pass their `replica.log` files. Times are milliseconds
-after the leader's scheduled close. The clocks' offsets are estimated from the pulls, as NTP does.
+after the leader's scheduled close. The clocks' offsets are estimated from each round's pulls, as NTP does.
 """
 
 import argparse
@@ -169,8 +169,9 @@ def main() -> None:
     rounds = defaultdict(list)
     for record in read_records(arguments.logs):
         rounds[record["round_index"]].append(record)
-    offsets, timelines = estimate_clock_offsets(rounds.values()), {}
+    offsets, timelines = {}, {}
     for round_index, records in sorted(rounds.items()):
+        offsets |= estimate_clock_offsets([records])  # clocks drift by tens of milliseconds in minutes
         timeline = build_timeline(records, offsets)
         row_count = sum(completion.row_count for completion in timeline.get("compute_step", ()))
         is_in_range = arguments.first_round <= round_index <= arguments.last_round
@@ -180,8 +181,6 @@ def main() -> None:
         parser.error("the logs have no phases of such rounds; start the replicas with FLEETGRAD_TIMELINE=1")
     print(f"{len(timelines)} rounds. Milliseconds after the close in the median (and the worst) round.\n")
     print(format_table(list(timelines.values())), end="\n\n")
-    for (leader, replica), offset in sorted(offsets.items()):
-        print(f"The clock of {replica} is {1000 * offset:.1f} ms ahead of that of {leader}.")
     ends = {i: t["acknowledge"][-1] for i, t in timelines.items() if "acknowledge" in t}
     for round_index, last in sorted(ends.items(), key=lambda item: -item[1].end_time)[:5]:
         print(f"Round {round_index} was acknowledged after {1000 * last.end_time:.0f} ms by {last.source}.")

@@ -13,7 +13,8 @@ from fleetgrad.bench.scale_study.measurements import SESSION_FIELDS, Measurement
 from fleetgrad.bench.scale_study.population import DeviceKeys, create_labels, format_device_name
 from fleetgrad.bench.scale_study.timers import TimerWheel
 from fleetgrad.config.scenario import create_scenario
-from fleetgrad.coordinator.entries import Device, Enrolment, Rollout
+from fleetgrad.coordinator.entries import Device, Enrolment, Revocation, Rollout
+from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import InputError
 from fleetgrad.policy.quantizer import encode_gradient
@@ -100,6 +101,15 @@ def test_storm_replaces_every_device_and_counts_only_the_served_ones():
     run.failed_indexes = set()
     connection_seconds = run.run_for(60).connection_seconds
     assert len(connection_seconds) == ONLINE_COUNT and min(connection_seconds) > 5
+
+
+def test_fetch_that_is_served_without_a_part_is_a_wrong_reply():
+    run = VirtualRun()
+    run.run_for(8 * ROUND_SECONDS)
+    run.coordinator.commit(create_rollback(run.coordinator.archive, 0, ""))
+    run.coordinator.commit(Revocation(list(range(3 * ONLINE_COUNT))))
+    counts = run.run_for(8 * ROUND_SECONDS).counts
+    assert counts["unexpected_refusal"] > counts["revoked"]
 
 
 def test_version_below_one_that_was_served_earlier_is_a_wrong_reply():

@@ -473,6 +473,9 @@ class GeneratedFleet:
             operation.is_complete = True
         elif reply.part is not None:
             self._receive_part(attempt, reply, reply.part, now)
+        elif not reply.outcomes:  # only a revoked device's fetch is served without a part
+            operation.is_complete = True
+            self.measurements.counts["unexpected_refusal"] += 1
         elif reply.outcomes[0].code.is_terminal or is_current:
             self._receive_outcome(operation, reply.outcomes[0], now)
 
