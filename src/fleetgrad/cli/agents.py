@@ -19,9 +19,7 @@ from fleetgrad.cli.admin_options import (
     parse_labels,
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
-from fleetgrad.config.labels import find_spelling, fold_labels, normalize_label
 from fleetgrad.config.switches import refuse_switch_columns
-from fleetgrad.coordinator.rollout import format_labels
 from fleetgrad.deployment.enrolment import (
     enrol_from_file,
     parse_public_key,
@@ -229,22 +227,17 @@ def revoke_devices(
 ) -> None:
     """Revoke devices permanently. Their pending submissions are never applied."""
     with confirm_changes(directory) as client:
-        counts, labels, other_spellings = Counter[bool](), parse_labels(label or []), set[str]()
-        exact_labels = set(map(normalize_label, labels.items()))
-        for batch in _select_devices(client, names, label, file):
-            devices = [
-                d for d in batch if not labels or exact_labels <= set(map(normalize_label, d.labels.items()))
-            ]
-            exact_names = {device.name for device in devices}
-            other_spellings.update(
-                format_labels(find_spelling(device.labels, fold_labels(labels)) or {})
-                for device in batch
-                if device.name not in exact_names and not device.is_revoked
-            )
-            if devices:
-                client.revoke_devices([device.name for device in devices], reason)
-            counts.update(device.is_revoked for device in devices)
-        print_result({"revoked_count": counts[False], "already_revoked_count": counts[True]}, as_json)
+        if label and not (names or file):
+            result = client.revoke_labelled_devices(parse_labels(label), reason)
+            revoked_count, earlier_count, other_spellings = result
+            if not any(result):
+                raise InputError(f"no device matches {label}")
+        else:
+            [devices], other_spellings = _select_devices(client, names, label, file), set()
+            client.revoke_devices([device.name for device in devices], reason)
+            earlier_count = sum(device.is_revoked for device in devices)
+            revoked_count = len(devices) - earlier_count
+        print_result({"revoked_count": revoked_count, "already_revoked_count": earlier_count}, as_json)
     if other_spellings:
         raise InputError(
             f"devices with the labels {sorted(other_spellings)} differ in letter case, and are not revoked, "

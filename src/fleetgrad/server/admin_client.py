@@ -50,6 +50,7 @@ from fleetgrad.server.admin.client.enrolment import (
 )
 from fleetgrad.server.admin.client.job_upload import upload_job
 from fleetgrad.server.admin.client.label_shares import set_label_share
+from fleetgrad.server.admin.client.selection import LabelRevocation, iterate_complete_pages, revoke_pages
 from fleetgrad.server.admin.client.transport import AdminTransport, UnknownRequestError
 from fleetgrad.server.admin.documents import DeviceRecord, WriteResult
 from fleetgrad.storage.entry_store import GENESIS_INDEX
@@ -434,19 +435,17 @@ class AdminClient:
             request.after_agent_index = page.next_agent_index
             if page.devices:
                 request.waits_for_peers = False
-                request.max_count = api.MAX_PAGE_SIZE if request.defers_verification else request.max_count
 
     def iterate_selection(self, labels: Mapping[str, str]) -> Iterator[list[DeviceRecord]]:
         """Yield the result of `iterate_devices` without reports, in batches of which the first is early."""
-        request = api.SelectDevices(dict(labels), False, 0, _FIRST_STOP_PAGE_SIZE, defers_verification=True)
-        selected_indexes, is_verified = set[int](), True
-        for page in self._iterate_device_pages(request):
-            selected_indexes.update(device.agent_index for device in page.devices)
-            is_verified &= page.is_verified
-            yield page.devices
-        request = api.SelectDevices(dict(labels), False, 0, api.MAX_PAGE_SIZE)
-        for page in () if is_verified else self._iterate_device_pages(request):
+        request, selected_indexes = (
+            api.SelectDevices(dict(labels), False, 0, _FIRST_STOP_PAGE_SIZE),
+            set[int](),
+        )
+        fetch_page = partial(self.send_request, schema=documents.DevicePage)
+        for page in iterate_complete_pages(fetch_page, request, api.MAX_PAGE_SIZE):
             yield [device for device in page.devices if device.agent_index not in selected_indexes]
+            selected_indexes.update(device.agent_index for device in page.devices)
 
     def iterate_devices(
         self,
@@ -549,6 +548,22 @@ class AdminClient:
             request = api.RevokeDevices(self._create_stop_id(), batch, reason)
             revoked_count += self.send_request(request, WriteResult).device_count
         return revoked_count
+
+    @_confirm_write
+    def revoke_labelled_devices(self, labels: Mapping[str, str], reason: str = "") -> LabelRevocation:
+        """As `revoke_devices`, for the devices that have all of `labels` in exactly that letter case."""
+        last_index = 0
+
+        def revoke_indexes(agent_indexes: list[int]) -> None:
+            nonlocal last_index
+            write_id = self.create_write_id(last_index) if last_index else self._create_stop_id()
+            request = api.RevokeIndexes(write_id, agent_indexes, reason, follows_page=bool(last_index))
+            last_index = self.send_request(request, WriteResult).head_index
+
+        request = api.SelectIndexes(dict(labels), False, 0, _FIRST_STOP_PAGE_SIZE)
+        fetch_page = partial(self.send_request, schema=documents.IndexPage)
+        pages = iterate_complete_pages(fetch_page, request, api.MAX_REVOCATION_PAGE_SIZE)
+        return revoke_pages(pages, revoke_indexes)
 
     @_confirm_write
     def set_quarantine(

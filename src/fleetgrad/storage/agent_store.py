@@ -29,7 +29,14 @@ _AGREES_WITH_COPY = (
     "copy.agent_id IS agents.agent_id AND copy.agent_index IS agents.agent_index "
     "AND is_revoked IS (agents.agent_index IN revocations)"
 )
+_LAST_INDEXES_STATEMENT = (
+    "SELECT (SELECT max(agent_index) FROM agents), (SELECT max(agent_index) FROM agent_checksums)"
+)
 _ROW_DECODER = msgspec.json.Decoder(list[tuple[int, int, int, str, str, str, int, int, Literal[1]]])
+
+
+def _count_valid_rows(texts: list[str | None], checksums: list[int]) -> int:
+    return sum(map(operator.eq, map(zlib.crc32, map(str.encode, map(str, texts))), checksums))
 
 
 class AgentStore:
@@ -44,9 +51,7 @@ class AgentStore:
     def _insert_new_devices(self, agent_ids: list[int], devices: Sequence[Device]) -> bool:
         """Return False, with no change, if either table has one of `agent_ids`. No row is read back."""
         execute = self._database.connection.execute
-        [(last_index, copied_index)] = self._database.fetch_rows(
-            "SELECT (SELECT max(agent_index) FROM agents), (SELECT max(agent_index) FROM agent_checksums)"
-        )
+        [(last_index, copied_index)] = self._database.fetch_rows(_LAST_INDEXES_STATEMENT)
         if last_index != copied_index:
             return False
         execute("SAVEPOINT enrolment")
@@ -181,6 +186,29 @@ class AgentStore:
                 raise self._database.report_damage(f"table=revocations contradicts agent_index={index}")
         return {index for index, _, _ in rows}
 
+    def read_labels(self, agent_indexes: Sequence[int]) -> list[tuple[int, str, int]]:
+        """Return (agent_index, labels_json, is_revoked) of enrolled devices, faster than `find_agents`."""
+        [columns] = self._database.fetch_rows(
+            f"SELECT json_group_array({AGENT_CHECKSUM_TEXT}), json_group_array(checksum), "
+            "json_group_array(value), json_group_array(labels_json), json_group_array(is_revoked) "
+            "FROM json_each(?) CROSS JOIN agents ON agents.agent_index = value "
+            f"CROSS JOIN agent_checksums AS copy ON copy.agent_index = value WHERE {_AGREES_WITH_COPY}",
+            encode_json(agent_indexes),
+        )
+        texts, checksums, *fields = map(msgspec.json.decode, columns)
+        if _count_valid_rows(texts, checksums) < len(agent_indexes):
+            raise self._database.report_damage(
+                f"table=agents fails its checksum at or after agent_index={min(agent_indexes)}"
+            )
+        return list(zip(*fields, strict=True))
+
+    def find_last_index(self) -> int:
+        """Unlike `count_agents`, it takes constant time."""
+        [(last_index, copied_index)] = self._database.fetch_rows(_LAST_INDEXES_STATEMENT)
+        if last_index != copied_index:
+            raise self._database.report_damage(f"table=agents ends at {last_index}, expected {copied_index}")
+        return int(last_index or 0)
+
     def count_agents(self) -> tuple[int, int]:
         """Return (enrolled_count, revoked_count). Agent indexes are dense from 1."""
         [counts] = self._database.fetch_rows(
@@ -204,9 +232,7 @@ class AgentStore:
                 start_index,
                 end_index,
             )
-            texts, checksums = map(msgspec.json.decode, columns)
-            actual_checksums = map(zlib.crc32, map(str.encode, map(str, texts)))
-            if sum(map(operator.eq, actual_checksums, checksums)) < end_index - start_index:
+            if _count_valid_rows(*map(msgspec.json.decode, columns)) < end_index - start_index:
                 raise self._database.report_damage(
                     f"table=agents fails its checksum between agent_index={start_index} and {end_index}"
                 )

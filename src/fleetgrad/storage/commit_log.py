@@ -40,6 +40,7 @@ KEY_PREFIX = b"/fleetgrad/v1/"
 REMOVAL_KEY_PREFIX = KEY_PREFIX + b"removal/"
 
 _HEAD_KEY = KEY_PREFIX + b"head"
+_LOST_INDEX_KEY = KEY_PREFIX + b"lost-index"
 _ENTRY_KEY_PREFIX = KEY_PREFIX + b"entries/"
 _PAGE_ENTRY_COUNT = MAX_RESPONSE_BYTES // MAX_ENTRY_BYTES - 1
 _READ_TIMEOUT_SECONDS = 5.0
@@ -129,7 +130,7 @@ class CommitLog:
         response = await self.etcd.run_transaction(
             build_comparison(_HEAD_KEY, _encode_head(index - 1)),
             [build_put(key, value), build_put(_HEAD_KEY, _encode_head(index))],
-            [build_get(_HEAD_KEY), build_get(key)],
+            [build_get(_HEAD_KEY), build_get(key), build_put(_LOST_INDEX_KEY, _encode_index(index))],
             timeout_seconds,
         )
         if response.succeeded:
@@ -178,6 +179,11 @@ class CommitLog:
     async def read_head(self) -> int:
         """Return the local member's head, which may lag. It is 0 before `initialize`."""
         return _decode_head((await self.etcd.read_local(build_get(_HEAD_KEY))).get_value(0))
+
+    async def read_lost_index(self) -> int:
+        """Return the index of the last failed append, or 0. It is a hint for `BulkWritePacer`."""
+        value = (await self.etcd.read_local(build_get(_LOST_INDEX_KEY))).get_value(0)
+        return int(value) if value and value.isdigit() else 0
 
     async def read_bounds(self) -> LogBounds:
         """Return the local member's bounds, which may lag. Both are 0 before `initialize`."""

@@ -61,6 +61,7 @@ _REQUEST_TYPES = {
         api.GetHeadIndex,
         api.GetJob,
         api.GetKeyStatus,
+        api.GetLogFormat,
         api.GetMembership,
         api.GetPolicy,
         api.GetRepository,
@@ -84,6 +85,7 @@ _REQUEST_TYPES = {
         api.ReadReplicaEntries,
         api.ReadRolloutEntries,
         api.SelectDevices,
+        api.SelectIndexes,
         api.SummarizeRollout,
     ),
     Access.OPERATOR: (
@@ -107,6 +109,7 @@ _REQUEST_TYPES = {
         api.ReplaceMetricsToken,
         api.ReplaceServerKey,
         api.RevokeDevices,
+        api.RevokeIndexes,
         api.RevokeOperator,
         api.UpdateJob,
         api.UpgradeLogFormat,

@@ -30,6 +30,7 @@ MAX_REQUEST_BYTES = 1 << 20
 MAX_WRITE_BYTES = 1 << 19
 """The limit on the devices or names of one write. It bounds how long that entry can delay a round."""
 MAX_PAGE_SIZE = 10_000
+MAX_REVOCATION_PAGE_SIZE = 50_000
 MAX_LOOKUP_ENTRY_COUNT = 32
 """A `ListAdminEntries` up to this size counts as a write's preliminary read."""
 MAX_LABEL_COUNT = 16
@@ -81,6 +82,10 @@ class GetFirstIndex(_Request):
 
 
 class GetHeadIndex(_Request):
+    pass
+
+
+class GetLogFormat(_Request):
     pass
 
 
@@ -205,6 +210,12 @@ class SelectDevices(_Request):
     """Permits a faster page that is not `DevicePage.is_verified`."""
 
 
+class SelectIndexes(SelectDevices):
+    """The same page for a revocation, as an `IndexPage`. Only the fields for labels and paging apply."""
+
+    max_count: Annotated[int, msgspec.Meta(ge=1, le=MAX_REVOCATION_PAGE_SIZE)]
+
+
 class ListDevices(_Request, omit_defaults=True):
     """Of release 0.8.0's commands. It compares the exact spelling, and only its last page is short."""
 
@@ -256,6 +267,16 @@ class RevokeDevices(_Request):
     write_id: WriteId
     names: list[str]
     reason: Reason
+
+
+class RevokeIndexes(_Request):
+    write_id: WriteId
+    agent_indexes: Annotated[
+        list[Annotated[int, msgspec.Meta(ge=1, lt=2**32)]], msgspec.Meta(max_length=MAX_REVOCATION_PAGE_SIZE)
+    ]
+    reason: Reason
+    follows_page: bool
+    """True if the command has already taken effect, so that this write may yield to others."""
 
 
 class SetQuarantine(_Request):
@@ -452,7 +473,7 @@ class CommitKeys(_Request):
 
 
 KeyRequest = SetRootKey | ProposeServerKey | ReplaceServerKey | ReplaceMetricsToken
-StopRequest = SetRollout | SetPause | SetQuarantine | RevokeDevices | RevokeOperator
+StopRequest = SetRollout | SetPause | SetQuarantine | RevokeDevices | RevokeIndexes | RevokeOperator
 """The writes that can be stops."""
 WriteRequest = (
     CommitMembership
@@ -467,6 +488,7 @@ WriteRequest = (
     | EnrolDevices
     | CheckEnrolment
     | RevokeDevices
+    | RevokeIndexes
     | SetQuarantine
     | SetPause
     | RollBackPolicy
@@ -478,6 +500,7 @@ WriteRequest = (
 )
 LogQuery = (
     GetHeadIndex
+    | GetLogFormat
     | GetFirstIndex
     | GetJob
     | GetRepository
@@ -489,7 +512,7 @@ LogQuery = (
     | GetVersion
     | ListAdminEntries
 )
-DeviceLookup = LookUpDevices | SelectDevices | ListLabelSpellings
+DeviceLookup = LookUpDevices | SelectDevices | SelectIndexes | ListLabelSpellings
 DeviceQuery = FindDevices | ListDevices | DeviceLookup
 Request = (
     GetStatus

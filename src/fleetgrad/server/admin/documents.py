@@ -165,6 +165,18 @@ class DevicePage(msgspec.Struct, frozen=True):
     """If False, the page lacks any device whose labels are damaged in this replica's archive."""
 
 
+class IndexPage(msgspec.Struct, frozen=True):
+    """As `DevicePage`, for a revocation. It lists only the devices with the requested letter case."""
+
+    agent_indexes: list[int]
+    """Those that are not revoked."""
+    revoked_indexes: list[int]
+    other_spellings: list[dict[str, str]]
+    """Of the other matching devices that are not revoked."""
+    next_agent_index: int | None
+    is_verified: bool
+
+
 class SpellingPage(msgspec.Struct, frozen=True):
     spellings: list[dict[str, str]]
     next_agent_index: int | None

@@ -63,6 +63,9 @@ class RepositoryMonitor:
         local_archiver = ArchiverClient(self._session, config.format_local_url(config.address.archiver_port))
         return [local_archiver, *create_peer_clients(config, self._session)]
 
+    def list_peer_archivers(self) -> list[ArchiverClient]:
+        return self._list_archivers()[1:]
+
     async def collect_status(self) -> RepositoryStatus:
         state = self._follower.state
         local_archiver, *peers = self._list_archivers()

@@ -29,6 +29,7 @@ from fleetgrad.server.admin.access import (
     Caller,
     find_required_access,
 )
+from fleetgrad.server.admin.changes.bulk_pacing import BulkWritePacer
 from fleetgrad.server.admin.changes.conflicts import is_stop
 from fleetgrad.server.admin.changes.key_history import KeyHistory
 from fleetgrad.server.admin.changes.membership import MembershipService
@@ -60,6 +61,11 @@ ROUND_PRIORITY_SECONDS = 3.0
 BRIEF_PRIORITY_SECONDS = 0.5
 """The same for a stop or a change of the rollout, which must commit within 2 s, and for an enrolment, after
 which the learner reuses its step."""
+MAX_UNARCHIVED_ENTRY_COUNT = 2
+"""An enrolment is appended while this replica's archive lacks at most this many committed entries."""
+MAX_PEER_LAG_ENTRY_COUNT, MAX_PEER_LAG_PAGE_COUNT = 8, 2
+"""The same for the other archives, in entries of an enrolment and of a revocation. Each takes under a second
+to apply, after which a gateway would refuse devices."""
 
 _KEY_HISTORY_INTERVAL_SECONDS = 2.0
 _DISCONNECTION_POLL_SECONDS = 0.1
@@ -100,6 +106,12 @@ async def _limit_read(read: Awaitable[object], is_connected: Callable[[], bool])
     raise api.UnavailableError(f"{api.READ_TIMEOUT_MESSAGE}={READ_TIMEOUT_SECONDS}")
 
 
+def _log_commit(request: api.WriteRequest, result: documents.WriteResult) -> None:
+    fields = {"request": type(request).__name__, **msgspec.structs.asdict(result)}
+    del fields["rollout"]  # has the secret key of the groups
+    logger.info("committed an administrator's entry", extra={"fields": fields})
+
+
 class AdminService:
     def __init__(
         self,
@@ -126,6 +138,9 @@ class AdminService:
         self._write_lock = asyncio.Lock()
         """Of the writes other than stops, from the plan to the append."""
         self._append_lock = asyncio.Lock()
+        self._enrolment_plan_lock = asyncio.Lock()
+        """A second thread would compete with a stop for the GIL, and gain little."""
+        self._pacer = BulkWritePacer(log, lambda: repository.list_peer_archivers())
         self._device_stop_time = -math.inf
         """When this replica last committed a revocation or a quarantine."""
         self._key_history = KeyHistory(config.devices_path / "key-history")
@@ -184,7 +199,7 @@ class AdminService:
     async def _answer_read(
         self, reader: ArchiveReader, request: api.LogQuery | DeviceRequest | api.ListOutcomes
     ) -> object:
-        if isinstance(request, api.GetHeadIndex | api.GetRollout | api.GetRepository):  # parts of the state
+        if isinstance(request, api.GetHeadIndex | api.GetLogFormat | api.GetRollout | api.GetRepository):
             return answer_log_query(self._follower.archive, request)
         if isinstance(request, api.LogQuery):
             return await reader.run_query(answer_log_query, request)
@@ -206,6 +221,8 @@ class AdminService:
             return await self.create_repository(request)
         if isinstance(request, api.PromotePolicy):
             return await self._promote_policy(request)
+        if isinstance(request, api.StopRequest | api.EnrolDevices):
+            return await self._commit_synchronized_write(request)
         if isinstance(request, api.WriteRequest):
             return await self.commit_write(request)
         if isinstance(request, api.ListOperators):
@@ -291,12 +308,18 @@ class AdminService:
     async def commit_write(self, request: api.WriteRequest) -> documents.WriteResult:
         await self._releases.check_request(request)
         await self._synchronize_archive()
+        return await self._commit_synchronized_write(request)
+
+    async def _commit_synchronized_write(self, request: api.WriteRequest) -> documents.WriteResult:
+        """The archive has reached a head that was confirmed after `request` arrived."""
         if isinstance(request, api.CheckEnrolment):
-            return (await self._readers.writes.run_query(plan_write, request, None, self._key_history)).result
+            return (await self._plan_enrolment(request)).result
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(WRITE_TIMEOUT_SECONDS):
                 if isinstance(request, api.StopRequest):
                     return await self._commit_stop(request)
+                if isinstance(request, api.EnrolDevices) and self._follower.state.log_format >= 3:
+                    return await self._commit_enrolment(request)  # release 0.8.0 cannot make it yield
                 return await self._commit_ordinary_write(request)
         raise api.UnavailableError(f"the write exceeded timeout_seconds={WRITE_TIMEOUT_SECONDS}")
 
@@ -315,9 +338,7 @@ class AdminService:
             return True
         if not await self._log.append(plan.result.head_index, plan.entry) or plan.is_preliminary:
             return False
-        fields = {"request": type(request).__name__, **msgspec.structs.asdict(plan.result)}
-        del fields["rollout"]  # has the secret key of the groups
-        logger.info("committed an administrator's entry", extra={"fields": fields})
+        _log_commit(request, plan.result)
         return True
 
     async def _commit_stop(self, request: api.StopRequest) -> documents.WriteResult:
@@ -325,14 +346,57 @@ class AdminService:
         is_isolated = time.monotonic() > self._device_stop_time + 2 * ROUND_PRIORITY_SECONDS
         await self._wait_for_due_round(request, is_isolated)
         plan = await self._update_plan(self._readers.stops, request, None)
+        if isinstance(request, api.RevokeIndexes) and request.follows_page:
+            await self._pacer.wait_for_peers(self._follower.state.head_index, MAX_PEER_LAG_PAGE_COUNT)
+            await self._pacer.yield_next_index(self._follower.state.head_index)
         async with self._append_lock:
             while True:
                 plan = await self._update_plan(self._readers.stops, request, plan)
                 if await self._append_plan(request, plan):
                     break
                 await self._wait_for_index(plan.result.head_index)
-        if isinstance(request, api.RevokeDevices | api.SetQuarantine):
+        if isinstance(request, api.RevokeIndexes) and plan.entry:
+            self._pacer.record_commit(plan.result.head_index)
+        if isinstance(request, api.RevokeDevices | api.RevokeIndexes | api.SetQuarantine):
             self._device_stop_time = time.monotonic()
+        return plan.result
+
+    async def _plan_enrolment(self, request: api.EnrolDevices) -> WritePlan:
+        async with self._enrolment_plan_lock:
+            return await self._update_plan(self._readers.writes, request, None)
+
+    async def _wait_for_enrolment_turn(self, request: api.EnrolDevices) -> None:
+        head_index = self._key_history.chain.get_head_state(self._follower.archive).head_index
+        await self._pacer.wait_for_peers(head_index, MAX_PEER_LAG_ENTRY_COUNT)
+        await self._wait_for_index(head_index - MAX_UNARCHIVED_ENTRY_COUNT)
+        await self._wait_for_due_round(request)
+        await self._pacer.yield_next_index(head_index)
+
+    async def _commit_enrolment(self, request: api.EnrolDevices) -> documents.WriteResult:
+        """Plan while earlier requests append, and append while the archive applies their entries."""
+        plan, chain = await self._plan_enrolment(request), self._key_history.chain
+        async with self._write_lock:
+            while plan.enrolment:
+                await self._wait_for_enrolment_turn(request)
+                async with self._append_lock:
+                    self._follower.refresh_state()
+                    entry = chain.create_entry(self._follower.archive, plan.enrolment, now := time.time())
+                    if entry and await self._log.append(entry.state.head_index, entry.data):
+                        chain.record_commit(entry)
+                        self._pacer.record_commit(entry.state.head_index)
+                        result = msgspec.structs.replace(
+                            plan.result,
+                            head_index=entry.state.head_index,
+                            version=entry.state.version,
+                            unix_time=now,
+                        )
+                        _log_commit(request, result)
+                        return result
+                if entry:
+                    await self._wait_for_index(entry.state.head_index)
+                else:
+                    await self._wait_for_index(chain.get_head_state(self._follower.archive).head_index)
+                    plan = await self._update_plan(self._readers.writes, request, plan)
         return plan.result
 
     async def _commit_ordinary_write(self, request: api.WriteRequest) -> documents.WriteResult:

@@ -9,6 +9,7 @@ from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.entries import Enrolment, Entry, FirmwareRecord, JobPart, decode_entry
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.changes.devices import compute_agent_ids
+from fleetgrad.server.admin.changes.enrolment_chain import EnrolmentChain, have_common_value
 from fleetgrad.storage.admin_index import AdminRecord
 from fleetgrad.storage.archive import Archive
 
@@ -16,18 +17,10 @@ _MAX_CACHED_ID_COUNT = 1 << 24
 _ENTRY_OVERHEAD_ID_COUNT = 64
 
 
-class _EnrolmentSummary(NamedTuple):
+class _ListedDevices(NamedTuple):
     commit_id: bytes
     agent_ids: IntArray
     """Sorted, and including the unchanged devices."""
-
-    def has_any_device(self, sorted_ids: IntArray) -> bool:
-        """Large files are enrolled in agent ID order, so the ranges of two batches rarely overlap."""
-        if not len(self.agent_ids):
-            return False
-        start = sorted_ids.searchsorted(self.agent_ids[0])
-        agent_ids = sorted_ids[start : sorted_ids.searchsorted(self.agent_ids[-1], "right")]
-        return bool((self.agent_ids[self.agent_ids.searchsorted(agent_ids)] == agent_ids).any())
 
 
 class _SummaryCache:
@@ -35,17 +28,17 @@ class _SummaryCache:
 
     def __init__(self) -> None:
         self._lock = threading.Lock()
-        self._summaries: dict[bytes, _EnrolmentSummary] = {}
+        self._summaries: dict[bytes, _ListedDevices] = {}
         self._id_count = 0
 
-    def get_summary(self, archive: Archive, record: AdminRecord) -> _EnrolmentSummary:
+    def get_summary(self, archive: Archive, record: AdminRecord) -> _ListedDevices:
         if summary := self._summaries.get(record.entry_hash):
             return summary
         entry = decode_entry(archive.entries.read_admin_entry(record))
         assert isinstance(entry.body, Enrolment)
         agent_ids = compute_agent_ids([device.name for device in entry.body.devices])
         agent_ids = np.sort(np.append(agent_ids, np.array(entry.body.unchanged_agent_ids, np.int64)))
-        summary = _EnrolmentSummary(entry.commit_id, agent_ids)
+        summary = _ListedDevices(entry.commit_id, agent_ids)
         with self._lock:
             if self._id_count > _MAX_CACHED_ID_COUNT:
                 self._summaries, self._id_count = {}, 0
@@ -57,7 +50,9 @@ class _SummaryCache:
 _CACHE = _SummaryCache()
 
 
-def read_concurrent_entries(archive: Archive, request: api.WriteRequest) -> list[Entry]:
+def read_concurrent_entries(
+    archive: Archive, request: api.WriteRequest, chain: EnrolmentChain
+) -> list[Entry]:
     """Omit the rounds, and the large entries that can neither be `request`'s own nor conflict with it."""
     records = archive.entries.admin_index.list_records(request.write_id.after_index, archive.state)
     if not isinstance(request, api.EnrolDevices):
@@ -66,14 +61,13 @@ def read_concurrent_entries(archive: Archive, request: api.WriteRequest) -> list
     elif records:
         own_indexes = set(request.own_entry_indexes)
         agent_ids = np.sort(compute_agent_ids([device.name for device in request.devices]))
-        records = [
-            record
-            for record in records
-            if record.entry_index not in own_indexes
-            and (
-                not record.has_body_type((Enrolment,))
-                or (summary := _CACHE.get_summary(archive, record)).commit_id == request.write_id.commit_id
-                or summary.has_any_device(agent_ids)
-            )
-        ]
+
+        def is_relevant(record: AdminRecord) -> bool:
+            if not record.has_body_type((Enrolment,)):
+                return True
+            summary = chain.find_summary(record) or _CACHE.get_summary(archive, record)
+            is_own = summary.commit_id == request.write_id.commit_id
+            return is_own or have_common_value(summary.agent_ids, agent_ids)
+
+        records = [r for r in records if r.entry_index not in own_indexes and is_relevant(r)]
     return [decode_entry(archive.entries.read_admin_entry(record)) for record in records]

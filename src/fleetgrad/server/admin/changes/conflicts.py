@@ -38,7 +38,7 @@ def is_stop(request: api.WriteRequest) -> bool:
     match request:
         case api.SetRollout(fraction=0) | api.SetQuarantine(is_release=False) | api.RevokeDevices():
             return True
-        case api.RevokeOperator():
+        case api.RevokeIndexes() | api.RevokeOperator():
             return True
         case _:
             return isinstance(request, api.SetPause) and bool(request.reason)

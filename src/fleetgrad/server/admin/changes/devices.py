@@ -41,7 +41,7 @@ def _hash_names(names: Sequence[str]) -> IntArray:
     return agent_ids
 
 
-_hash_recent_names = lru_cache(4)(_hash_names)
+_hash_recent_names = lru_cache(16)(_hash_names)
 
 
 def compute_agent_ids(names: Sequence[str]) -> IntArray:

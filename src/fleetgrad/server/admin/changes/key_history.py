@@ -19,7 +19,9 @@ from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.entries import Enrolment, decode_entry
 from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.changes.devices import compute_agent_ids, hash_public_keys, list_name_kinds
+from fleetgrad.server.admin.changes.enrolment_chain import EnrolmentChain
 from fleetgrad.server.files import write_file_durably
+from fleetgrad.storage.admin_index import AdminRecord
 from fleetgrad.storage.archive import Archive
 
 _LOCK_TIMEOUT_SECONDS = 1.0
@@ -69,6 +71,8 @@ def _save_run(run: _Run, directory: Path) -> _Run:
 
 class KeyHistory:
     def __init__(self, directory: Path | None = None) -> None:
+        self.chain = EnrolmentChain()
+        """It has the pairs of this process's last entries, which are thus not decoded again."""
         self._directory = directory
         self._lock = threading.Lock()
         self._runs: list[_Run] = []
@@ -122,6 +126,15 @@ class KeyHistory:
         finally:
             self._lock.release()
 
+    def _read_pairs(self, archive: Archive, record: AdminRecord) -> tuple[IntArray, frozenset[bool]]:
+        if summary := self.chain.find_summary(record):
+            return summary.key_pairs, summary.device_kinds
+        body = decode_entry(archive.entries.read_admin_entry(record)).body
+        assert isinstance(body, Enrolment)
+        names, keys = [d.name for d in body.devices], [d.public_key for d in body.devices]
+        pairs = _sort_pairs(np.array([hash_public_keys(keys), compute_agent_ids(names)]))
+        return pairs, frozenset(list_name_kinds(names))
+
     def read_new_entries(self, archive: Archive) -> None:
         with self._hold_lock():
             if self._directory and not (self._runs or self._read_index):
@@ -129,11 +142,7 @@ class KeyHistory:
             after_index = max(self._head_index, self._read_index)
             for record in archive.entries.admin_index.list_records(after_index, archive.state):
                 if record.has_body_type((Enrolment,)):
-                    body = decode_entry(archive.entries.read_admin_entry(record)).body
-                    assert isinstance(body, Enrolment)
-                    names, keys = [d.name for d in body.devices], [d.public_key for d in body.devices]
-                    pairs = _sort_pairs(np.array([hash_public_keys(keys), compute_agent_ids(names)]))
-                    kinds = frozenset(list_name_kinds(names))
+                    pairs, kinds = self._read_pairs(archive, record)
                     header = _Header(self._head_index, record.entry_index, record.entry_hash, kinds)
                     self._add_run(_Run(header, pairs))
                 self._read_index = record.entry_index

@@ -62,6 +62,11 @@ from fleetgrad.server.admin.changes.devices import (
     decode_coordinate,
     is_simulated_name,
 )
+from fleetgrad.server.admin.changes.enrolment_chain import (
+    EnrolmentSummary,
+    PreparedEnrolment,
+    summarize_enrolment,
+)
 from fleetgrad.server.admin.changes.key_history import KeyHistory
 from fleetgrad.server.admin.changes.label_spellings import check_label_spellings
 from fleetgrad.server.admin.queries.device_queries import get_devices
@@ -78,6 +83,8 @@ class WritePlan(msgspec.Struct, frozen=True):
     body: EntryBody | None = None
     is_preliminary: bool = False
     """True if `entry` must precede the request's own, which is planned once `entry` is committed."""
+    enrolment: PreparedEnrolment | None = None
+    """Lets `EnrolmentChain` move the entry to a later index."""
 
 
 def _describe_write(archive: Archive, entry: Entry) -> documents.WriteResult:
@@ -141,9 +148,7 @@ def _check_keys_are_unused(
 
 def _create_enrolment(
     archive: Archive, request: api.EnrolDevices, concurrent_entries: Sequence[Entry], history: KeyHistory
-) -> Enrolment | None:
-    if not request.devices:
-        return None
+) -> tuple[Enrolment, EnrolmentSummary]:
     batch = create_batch(request.devices)
     is_enrolled = archive.agents.find_agent_indexes(batch.agent_ids) > 0
     has_new_key, has_new_labels = ~is_enrolled, ~is_enrolled
@@ -156,10 +161,10 @@ def _create_enrolment(
         has_new_key[index] = device.public_key != record.public_key
         has_new_labels[index] = device.labels != msgspec.json.decode(record.labels_json)
     is_changed = has_new_key | has_new_labels
-    changes = batch.select_devices(np.flatnonzero(is_changed)).devices
+    changes = batch.select_devices(np.flatnonzero(is_changed))
     check_label_spellings(archive.state.rollout, compress(batch.devices, has_new_labels))
     if concurrent_entries:
-        devices_by_name = {device.name: device for device in changes}
+        devices_by_name = {device.name: device for device in changes.devices}
         check_concurrent_enrolments(concurrent_entries, devices_by_name, changed_names=devices_by_name)
     if has_new_key.any():
         new_keys = batch.select_devices(np.flatnonzero(has_new_key))
@@ -167,7 +172,8 @@ def _create_enrolment(
         if archive.state.config.time_scale == 1 and not request.allows_mixed_fleet:
             _check_fleet_stays_unmixed(archive, new_keys.list_kind_examples(), history)
         _check_keys_are_unused(archive, history, new_keys, request.reuses_keys)
-    return Enrolment(changes, tuple(batch.agent_ids[~is_changed].tolist()))
+    body = Enrolment(changes.devices, tuple(batch.agent_ids[~is_changed].tolist()))
+    return body, summarize_enrolment(request.write_id.commit_id, batch.agent_ids, changes)
 
 
 def _may_share_keys(archive: Archive) -> bool:
@@ -177,8 +183,11 @@ def _may_share_keys(archive: Archive) -> bool:
 
 
 def create_revocation(archive: Archive, names: list[str], reason: str) -> Revocation | None:
-    """Also revoke the devices that share a key with one of `names`."""
-    agent_indexes = [record.agent_index for record in get_devices(archive, names)]
+    return _revoke_indexes(archive, [record.agent_index for record in get_devices(archive, names)], reason)
+
+
+def _revoke_indexes(archive: Archive, agent_indexes: list[int], reason: str) -> Revocation | None:
+    """Also revoke the devices that share a key with one of `agent_indexes`."""
     if _may_share_keys(archive):
         holder_indexes = archive.agents.scan_key_holders(agent_indexes)
         agent_indexes = list(archive.agents.find_agents("agent_index", agent_indexes + holder_indexes))
@@ -236,14 +245,16 @@ def _create_operator_change(
 def _create_body(
     archive: Archive,
     request: api.WriteRequest,
-    concurrent_entries: Sequence[Entry],
-    key_history: KeyHistory,
     caller: Caller | None,
 ) -> EntryBody | None:
     """A reversible write is recorded even if it changes nothing, so that a late attempt finds its ID."""
     match request:
         case api.EnrolDevices():
-            return _create_enrolment(archive, request, concurrent_entries, key_history)
+            return None  # it lists no device
+        case api.RevokeIndexes():
+            if (last_index := max(request.agent_indexes, default=0)) > archive.agents.find_last_index():
+                raise InputError(f"agent_index={last_index} is not enrolled")
+            return _revoke_indexes(archive, list(set(request.agent_indexes)), request.reason)
         case api.RevokeDevices():
             return create_revocation(archive, request.names, request.reason)
         case api.SetQuarantine():
@@ -328,7 +339,8 @@ def plan_write(
     state, write_id = archive.state, request.write_id
     if state.fence_reason:
         raise api.create_fenced_error(state.fence_reason)
-    concurrent_entries = read_concurrent_entries(archive, request)
+    key_history = key_history or KeyHistory()
+    concurrent_entries = read_concurrent_entries(archive, request, key_history.chain)
     for entry in concurrent_entries:
         if entry.commit_id == write_id.commit_id:
             if isinstance(request, api.EnrolDevices) and not _describe_write(archive, entry).device_count:
@@ -341,12 +353,16 @@ def plan_write(
     if isinstance(request, api.AddJobPart) and (part := find_job_part(archive, request.data)):
         return WritePlan(_describe_write(archive, part))
     body: EntryBody | None = lost_plan.body if lost_plan else None
+    summary = lost_plan.enrolment.summary if lost_plan and lost_plan.enrolment else None
     if isinstance(body, Revocation):  # no entry changes the index of a device
         body = _omit_revoked_devices(archive, body)
     elif isinstance(body, Quarantine):
         body = msgspec.structs.replace(body, previous_index=state.quarantine_index)
     elif lost_plan is None or not _is_still_valid(archive, lost_plan):
-        body = _create_body(archive, request, concurrent_entries, key_history or KeyHistory(), caller)
+        if isinstance(request, api.EnrolDevices) and request.devices:
+            body, summary = _create_enrolment(archive, request, concurrent_entries, key_history)
+        else:
+            body = _create_body(archive, request, caller)
     if body is None:
         return WritePlan(documents.WriteResult(state.head_index, state.version, 0, time.time()))
     check_conflicts(archive, request, body, concurrent_entries)
@@ -356,9 +372,11 @@ def plan_write(
     entry = Entry(state.head_index + 1, state.head_hash, commit_id, time.time(), body, operator_name)
     if isinstance(request, api.CheckEnrolment):
         return WritePlan(_describe_write(archive, entry))
-    data = encode_entry(entry)
+    encoded_body = msgspec.Raw(msgspec.msgpack.encode(body))
+    data = encode_entry(msgspec.structs.replace(entry, body=encoded_body))
     try:
         validate_entry(archive, data)
     except ChainError as error:
         raise InputError(f"{type(request).__name__} would make an invalid entry: {error}") from error
-    return WritePlan(_describe_write(archive, entry), data, body, is_preliminary)
+    enrolment = summary and PreparedEnrolment(entry, encoded_body, summary)
+    return WritePlan(_describe_write(archive, entry), data, body, is_preliminary, enrolment)

@@ -5,7 +5,7 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import chain, islice, pairwise
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar
 
 import msgspec
 import numpy as np
@@ -61,6 +61,10 @@ def _split_into_buckets(values: IntArray) -> Iterator[tuple[int, IntArray]]:
     return ((bucket, order[start:end]) for bucket, (start, end) in enumerate(pairwise(bounds)) if end > start)
 
 
+def _decode_devices(devices: list[Device] | list[msgspec.Raw]) -> list[Device]:
+    return msgspec.msgpack.decode(msgspec.msgpack.encode(devices), type=list[Device])
+
+
 class DeviceSpool:
     """Holds at most twice `MAX_UNSORTED_DEVICE_COUNT` devices, or one bucket of 512, in memory.
 
@@ -69,7 +73,7 @@ class DeviceSpool:
     """
 
     def __init__(self, resources: contextlib.ExitStack) -> None:
-        self._device_file = SegmentFile(resources, tuple[bytes, list[Device]])
+        self._device_file = SegmentFile(resources, tuple[bytes, list[msgspec.Raw]])
         self._key_file = SegmentFile(resources, bytes)
         self._unwritten_batches: list[DeviceBatch] = []
         self._added_count = 0
@@ -94,13 +98,13 @@ class DeviceSpool:
 
     def _write_batch(self, batch: DeviceBatch) -> None:
         for bucket, indexes in _split_into_buckets(batch.agent_ids):
-            devices = list(map(batch.devices.__getitem__, indexes.tolist()))
+            devices: list[Any] = list(map(batch.devices.__getitem__, indexes.tolist()))
             self._device_file.write_segment((batch.agent_ids[indexes].tobytes(), devices), bucket)
         pairs = np.column_stack([batch.key_hashes, batch.agent_ids])
         for bucket, indexes in _split_into_buckets(batch.key_hashes):
             self._key_file.write_segment(pairs[indexes].tobytes(), bucket)
 
-    def _read_bucket(self, bucket: int) -> tuple[IntArray, list[Device]]:
+    def _read_bucket(self, bucket: int) -> tuple[IntArray, list[msgspec.Raw]]:
         id_parts, device_parts = zip(*self._device_file.iterate_segments(bucket), strict=True)
         agent_ids, devices = np.frombuffer(b"".join(id_parts), np.int64), list(chain(*device_parts))
         order = agent_ids.argsort()
@@ -114,22 +118,27 @@ class DeviceSpool:
                 holders = []
                 for agent_id in pairs[pairs[:, 0] == key_hash, 1].tolist():
                     agent_ids, devices = self._read_bucket(agent_id >> _BUCKET_SHIFT)
-                    holders.append(devices[agent_ids.searchsorted(agent_id)])
+                    holders += _decode_devices([devices[agent_ids.searchsorted(agent_id)]])
                     index_devices(holders)
         self._has_unique_keys = True
 
-    def _iterate_chunks(self) -> Iterator[list[Device]]:
+    def _read_chunks(self) -> Iterator[list[Device] | list[msgspec.Raw]]:
         if batches := self._unwritten_batches:
             devices = list(chain.from_iterable(batch.devices for batch in batches))
             yield create_batch(devices).devices if len(batches) > 1 else devices
         if not self._has_unique_keys:
             self._check_keys_are_unique()
-        for agent_ids, devices in map(self._read_bucket, self._device_file.list_buckets()):
-            yield list(index_devices(devices).values()) if len(find_repeated_values(agent_ids)) else devices
+        for agent_ids, encoded in map(self._read_bucket, self._device_file.list_buckets()):
+            has_repetition = len(find_repeated_values(agent_ids))
+            yield list(index_devices(_decode_devices(encoded)).values()) if has_repetition else encoded
+
+    def iterate_chunks(self) -> Iterator[list[Device] | list[msgspec.Raw]]:
+        """Yield all devices. Those from the file stay in MessagePack, which saves most of a pass's time."""
+        device_count = 0
+        for devices in self._read_chunks():
+            device_count += len(devices)
+            yield devices
+        self.device_count = device_count
 
     def __iter__(self) -> Iterator[Device]:
-        device_count = 0
-        for devices in self._iterate_chunks():
-            device_count += len(devices)
-            yield from devices
-        self.device_count = device_count
+        return chain.from_iterable(map(_decode_devices, self.iterate_chunks()))

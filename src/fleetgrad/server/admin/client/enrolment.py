@@ -1,10 +1,10 @@
 """Committing a spool of devices in several entries, after a replica has accepted all of them."""
 
-from collections import deque
+import bisect
+import contextlib
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import Future, ThreadPoolExecutor
-from itertools import chain, islice
-from typing import TypeVar
+from itertools import chain, cycle, islice
+from typing import Any, TypeVar, cast
 
 import msgspec
 from msgspec.structs import replace
@@ -18,12 +18,17 @@ from fleetgrad.coordinator.entries import (
     decode_entry,
 )
 from fleetgrad.server.admin import api
-from fleetgrad.server.admin.client.device_spool import DeviceSpool
+from fleetgrad.server.admin.client.device_spool import MAX_UNSORTED_DEVICE_COUNT, DeviceSpool
+from fleetgrad.server.admin.client.pipeline import map_concurrently
+from fleetgrad.server.admin.client.transport import UnknownRequestError
 from fleetgrad.server.admin.documents import WriteResult
 
 Item = TypeVar("Item")
-SendRequest = Callable[[api.Request, type[WriteResult]], WriteResult]
+SendRequest = Callable[[api.Request, type[Any]], Any]
 
+MIN_PIPELINED_DEVICE_COUNT = MAX_UNSORTED_DEVICE_COUNT
+_COMMIT_DEPTH, _CHECK_DEPTH = 8, 15
+"""The requests in flight. Each needs a new connection, which takes up to ten round trips for a batch."""
 _ITEMS_PER_MEASUREMENT = 256
 _MIN_OWN_ENTRY_COUNT = 16
 """Fewer are cheap for a replica to read, and release 0.7.0 refuses `own_entry_indexes`."""
@@ -52,27 +57,37 @@ def split_into_requests(items: Iterable[Item]) -> Iterator[list[Item]]:
         yield batch
 
 
-def check_enrolment(senders: Iterable[SendRequest], spool: DeviceSpool, template: api.EnrolDevices) -> None:
-    """Let each of `senders` check one batch at a time. The first needs none: its refusal commits nothing."""
+def _iterate_batches(spool: DeviceSpool) -> Iterator[list[Device]]:
+    """A request is only encoded, so its devices may be encoded already."""
+    return cast(Iterator[list[Device]], split_into_requests(chain.from_iterable(spool.iterate_chunks())))
 
-    def check_devices(send_request: SendRequest, devices: list[Device]) -> SendRequest:
+
+def check_enrolment(senders: Iterable[SendRequest], spool: DeviceSpool, template: api.EnrolDevices) -> None:
+    """Let `senders` check the batches in turn. The first needs no check: its refusal commits nothing."""
+
+    def check_devices(item: tuple[list[Device], SendRequest]) -> SendRequest:
+        devices, send_request = item
         switches = template.allows_mixed_fleet, template.reuses_keys
         send_request(api.CheckEnrolment(template.write_id, devices, *switches), WriteResult)
         return send_request
 
-    checks, unused_senders = deque[Future[SendRequest]](), iter(senders)
-    with ThreadPoolExecutor() as executor:
-        for devices in islice(split_into_requests(spool), 1, None):
-            send_request = next(unused_senders, None) or checks.popleft().result()
-            checks.append(executor.submit(check_devices, send_request, devices))
-    used_senders = [check.result() for check in checks]
+    items = zip(islice(_iterate_batches(spool), 1, None), cycle(senders))
+    used_senders = list(map_concurrently(check_devices, items, _CHECK_DEPTH))
     if used_senders and len(spool.devices_by_kind) > 1:
-        check_devices(used_senders[0], list(spool.devices_by_kind.values()))
+        check_devices((list(spool.devices_by_kind.values()), used_senders[0]))
 
 
 def _may_conflict(data: bytes) -> bool:
     body = decode_entry(data).body
     return isinstance(body, Enrolment) or (isinstance(body, RolloutEntry) and not body.is_ramp_step)
+
+
+def _choose_commit_depth(send_request: SendRequest, device_count: int) -> int:
+    """Concurrent batches commit in any order, and only replicas with log format 3 overlap their work."""
+    with contextlib.suppress(UnknownRequestError):
+        if device_count > MIN_PIPELINED_DEVICE_COUNT and send_request(api.GetLogFormat(), int) >= 3:
+            return _COMMIT_DEPTH
+    return 1
 
 
 def commit_enrolment(
@@ -86,20 +101,27 @@ def commit_enrolment(
     A replica compares each batch with every entry after the read index. That index therefore advances with
     the command's own entries, until another write that a later batch could undo comes between them.
     """
-    changed_count, read_index = 0, template.write_id.after_index
-    own_indexes: list[int] = []
-    for devices in split_into_requests(spool):
-        if len(own_indexes) == 1 and not any(
-            map(_may_conflict, chain.from_iterable(iterate_entry_pages(read_index + 1, own_indexes[0] - 1)))
-        ):
-            read_index = own_indexes.pop()
-        request = replace(
-            template,
-            write_id=api.WriteId(create_commit_id(template.write_id.commit_id[:COMMAND_ID_SIZE]), read_index),
-            devices=devices,
-            own_entry_indexes=own_indexes[:] if len(own_indexes) >= _MIN_OWN_ENTRY_COUNT else [],
-        )
-        result = send_request(request, WriteResult)
-        changed_count += result.device_count
-        own_indexes.append(result.head_index)
-    return changed_count
+    depth, results = _choose_commit_depth(send_request, spool.device_count), list[WriteResult]()
+    own_indexes, command_id = list[int](), template.write_id.commit_id[:COMMAND_ID_SIZE]
+
+    def iterate_requests() -> Iterator[api.EnrolDevices]:
+        read_index, has_conflict = template.write_id.after_index, False
+        for number, devices in enumerate(_iterate_batches(spool)):
+            # Each request in flight was sent after this entry was committed, so none of them precedes it.
+            settled_number = number - 2 * depth + 1
+            settled_index = results[settled_number].head_index if settled_number >= 0 else 0
+            while own_indexes and own_indexes[0] <= settled_index and not has_conflict:
+                entries = chain.from_iterable(iterate_entry_pages(read_index + 1, own_indexes[0] - 1))
+                if not (has_conflict := any(map(_may_conflict, entries))):
+                    read_index = own_indexes.pop(0)
+            yield replace(
+                template,
+                write_id=api.WriteId(create_commit_id(command_id), read_index),
+                devices=devices,
+                own_entry_indexes=own_indexes[:] if len(own_indexes) >= _MIN_OWN_ENTRY_COUNT else [],
+            )
+
+    for result in map_concurrently(lambda r: send_request(r, WriteResult), iterate_requests(), depth):
+        results.append(result)
+        bisect.insort(own_indexes, result.head_index)
+    return sum(result.device_count for result in results)

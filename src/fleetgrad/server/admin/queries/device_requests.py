@@ -62,14 +62,17 @@ async def _add_reports(
         return [replace(device, is_permitted=True, lacks_rollback=True) for device in devices]
 
 
+async def _search_table(service: DeviceService, request: api.SelectDevices) -> selection.Candidates | None:
+    if (request.labels or request.revoked_only) and not request.quarantined_only:
+        with contextlib.suppress(api.UnavailableError):
+            return await service.search_labels(partial(selection.search_table, request))
+    return None
+
+
 async def _select_devices(
     reader: ArchiveReader, service: DeviceService, request: api.SelectDevices
 ) -> DevicePage:
-    candidates = None
-    if (request.labels or request.revoked_only) and not request.quarantined_only:
-        with contextlib.suppress(api.UnavailableError):
-            candidates = await service.search_labels(partial(selection.search_table, request))
-    page = await reader.run_query(selection.select_devices, request, candidates)
+    page = await reader.run_query(selection.select_devices, request, await _search_table(service, request))
     if request.includes_reports:
         return replace(page, devices=await _add_reports(service, page.devices, request.waits_for_peers))
     return page
@@ -144,6 +147,10 @@ async def answer_device_request(
             )
         )
         return await reader.run_query(list_suspects, request, *reports)
+    if isinstance(request, api.SelectIndexes):
+        return await reader.run_query(
+            selection.select_indexes, request, await _search_table(service, request)
+        )
     if isinstance(request, api.SelectDevices):
         return await _select_devices(reader, service, request)
     if isinstance(request, api.ListLabelSpellings):

@@ -293,6 +293,8 @@ def answer_log_query(archive: Archive, query: api.LogQuery) -> object:
     match query:
         case api.GetHeadIndex():
             return archive.head_index
+        case api.GetLogFormat():
+            return archive.state.log_format
         case api.GetFirstIndex():
             return archive.first_index
         case api.GetRepository():

@@ -6,12 +6,13 @@ matches throughout the request. Only a `next_agent_index` of None ends a selecti
 
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 
 from fleetgrad.arrays import BoolArray
-from fleetgrad.config.labels import find_spelling, fold_labels
+from fleetgrad.config.labels import find_spelling, fold_labels, normalize_label
 from fleetgrad.server.admin import api
-from fleetgrad.server.admin.documents import DevicePage, SpellingPage
+from fleetgrad.server.admin.documents import DevicePage, IndexPage, SpellingPage
 from fleetgrad.server.admin.queries.device_queries import find_devices_by_index
 from fleetgrad.server.devices.columns import Column, iterate_chunks
 from fleetgrad.server.devices.labels import SPELLING_BITS, hash_label
@@ -20,6 +21,9 @@ from fleetgrad.storage.archive import Archive
 
 MAX_TABLE_ROW_COUNT, MAX_SCANNED_ROW_COUNT, MAX_VERIFIED_ROW_COUNT = 4_000_000, 500_000, 100_000
 """The devices that one page examines: in the device table, in the archive, and with their checksums."""
+MAX_REVOKED_BLOCK_COUNT, _BLOCK_ROW_COUNT = 8000, 32
+"""A block of rows is about one page of the archive's file. This bounds the pages that a revocation rewrites,
+and thus how long it delays the next entry."""
 
 
 class Candidates(NamedTuple):
@@ -69,7 +73,7 @@ def search_table(request: api.SelectDevices, permissions: Permissions) -> Candid
 
 
 def _search_archive(archive: Archive, request: api.SelectDevices) -> Candidates:
-    after_index, device_count = request.after_agent_index, archive.count_enrolled_agents()
+    after_index, device_count = request.after_agent_index, archive.agents.find_last_index()
     if request.quarantined_only:
         agent_indexes = sorted(index for index in archive.list_quarantined() if index > after_index)
         return _limit_candidates(Candidates(agent_indexes, device_count, device_count), request.max_count)
@@ -97,6 +101,39 @@ def select_devices(
         and (request.labels.items() <= device.labels.items() or find_spelling(device.labels, labels))
     ]
     return DevicePage(devices, candidates.next_index, is_verified)
+
+
+def select_indexes(
+    archive: Archive, request: api.SelectIndexes, candidates: Candidates | None = None
+) -> IndexPage:
+    """As `select_devices`. Each distinct set of labels is compared once."""
+    is_verified = bool(candidates) or not request.defers_verification
+    candidates = candidates or _search_archive(archive, request)
+    _, block_starts = np.unique(np.array(candidates.agent_indexes) // _BLOCK_ROW_COUNT, return_index=True)
+    if len(block_starts) > MAX_REVOKED_BLOCK_COUNT:
+        candidates = _limit_candidates(candidates, int(block_starts[MAX_REVOKED_BLOCK_COUNT]))
+    rows = archive.agents.read_labels(candidates.agent_indexes)
+    exact_labels, folded_labels = (
+        set(map(normalize_label, request.labels.items())),
+        fold_labels(request.labels),
+    )
+    exact_texts, other_spellings = set[str](), dict[str, dict[str, str]]()
+    for text in {text for _, text, _ in rows}:
+        labels = msgspec.json.decode(text)
+        if request.labels.items() <= labels.items() or exact_labels <= set(
+            map(normalize_label, labels.items())
+        ):
+            exact_texts.add(text)
+        elif spelling := find_spelling(labels, folded_labels):
+            other_spellings[text] = spelling
+    spellings = (other_spellings[t] for _, t, is_revoked in rows if t in other_spellings and not is_revoked)
+    return IndexPage(
+        [index for index, text, is_revoked in rows if text in exact_texts and not is_revoked],
+        [index for index, text, is_revoked in rows if is_revoked and text in exact_texts],
+        list({frozenset(spelling.items()): spelling for spelling in spellings}.values()),
+        candidates.next_index,
+        is_verified,
+    )
 
 
 class SpellingExamples(NamedTuple):
