@@ -17,7 +17,7 @@ from typing import NoReturn
 from benchmarks.testbed.tunnel import open_tun_device
 
 _DEVICE_NAME, _ROUTING_TABLE = "sites", 7
-_MAX_PACKET_BYTES = 2048
+_MAX_PACKET_BYTES = 65_536
 
 
 def _relay_packets(descriptor: int, delays: dict[bytes, float]) -> NoReturn:
