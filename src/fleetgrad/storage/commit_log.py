@@ -40,6 +40,7 @@ KEY_PREFIX = b"/fleetgrad/v1/"
 REMOVAL_KEY_PREFIX = KEY_PREFIX + b"removal/"
 
 _HEAD_KEY = KEY_PREFIX + b"head"
+_CHAIN_KEY = KEY_PREFIX + b"chain"
 _LOST_INDEX_KEY = KEY_PREFIX + b"lost-index"
 _ENTRY_KEY_PREFIX = KEY_PREFIX + b"entries/"
 _PAGE_ENTRY_COUNT = MAX_RESPONSE_BYTES // MAX_ENTRY_BYTES - 1
@@ -61,6 +62,14 @@ class LogBounds(NamedTuple):
 
     trim_index: int
     head_index: int
+
+
+class ChainLink(NamedTuple):
+    """Lets an append start before that of its parent has ended."""
+
+    entry_hash: bytes
+    pending_parent_hash: bytes | None
+    """None if the parent is known to be committed. Otherwise it must have been appended with a link."""
 
 
 def _encode_index(index: int) -> bytes:
@@ -112,12 +121,15 @@ class CommitLog:
             timeout_seconds,
         )
 
-    async def append(self, index: int, entry: bytes, timeout_seconds: float = 5.0) -> bool:
+    async def append(
+        self, index: int, entry: bytes, timeout_seconds: float = 5.0, link: ChainLink | None = None
+    ) -> bool:
         """Store `entry` at `index` if the head is `index - 1`.
 
         Returns:
             True if a majority of replicas have stored exactly `entry` at `index`, through this call or an
-            earlier one. False if `index` holds another entry, or the head is below `index - 1`.
+            earlier one. False if `index` holds another entry, or the head is below `index - 1`, or it is
+            not `link.pending_parent_hash`.
 
         Raises:
             NoQuorumError: The outcome is unknown. Repeat the call, or read the log.
@@ -127,11 +139,16 @@ class CommitLog:
             raise InputError(f"entry at index={index} has {len(entry)} bytes; the limit is {MAX_ENTRY_BYTES}")
         key = _encode_entry_key(index)
         value = _add_checksum(key, entry)
+        on_success = [build_put(key, value), build_put(_HEAD_KEY, _encode_head(index))]
+        on_success += [build_put(_CHAIN_KEY, link.entry_hash)] if link else []
+        on_failure, parent_comparisons = [build_get(_HEAD_KEY), build_get(key)], []
+        if link and link.pending_parent_hash:  # only the parent's own commit can have stored its hash
+            parent_comparisons.append(build_comparison(_CHAIN_KEY, link.pending_parent_hash))
+        else:
+            on_failure.append(build_put(_LOST_INDEX_KEY, _encode_index(index)))
+        head_comparison = build_comparison(_HEAD_KEY, _encode_head(index - 1))
         response = await self.etcd.run_transaction(
-            build_comparison(_HEAD_KEY, _encode_head(index - 1)),
-            [build_put(key, value), build_put(_HEAD_KEY, _encode_head(index))],
-            [build_get(_HEAD_KEY), build_get(key), build_put(_LOST_INDEX_KEY, _encode_index(index))],
-            timeout_seconds,
+            head_comparison, on_success, on_failure, timeout_seconds, *parent_comparisons
         )
         if response.succeeded:
             return True

@@ -209,9 +209,10 @@ class EtcdClient:
         on_success: Sequence[Operation],
         on_failure: Sequence[Operation],
         timeout_seconds: float,
+        *other_comparisons: Operation,
     ) -> TransactionResponse:
         """The transaction must be idempotent. Raises NoQuorumError."""
-        request = {"compare": [comparison], "success": on_success, "failure": on_failure}
+        request = {"compare": [comparison, *other_comparisons], "success": on_success, "failure": on_failure}
         return await self._propose_request("kv/txn", request, timeout_seconds)
 
     async def _propose_request(

@@ -14,6 +14,7 @@ from collections.abc import Awaitable, Callable, Iterator
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.coordinator.entries import COMMIT_ID_SIZE
@@ -30,6 +31,7 @@ from fleetgrad.server.admin.access import (
     find_required_access,
 )
 from fleetgrad.server.admin.changes.bulk_pacing import BulkWritePacer
+from fleetgrad.server.admin.changes.chained_appends import ChainAppender
 from fleetgrad.server.admin.changes.conflicts import is_stop
 from fleetgrad.server.admin.changes.key_history import KeyHistory
 from fleetgrad.server.admin.changes.membership import MembershipService
@@ -61,8 +63,8 @@ ROUND_PRIORITY_SECONDS = 3.0
 BRIEF_PRIORITY_SECONDS = 0.5
 """The same for a stop or a change of the rollout, which must commit within 2 s, and for an enrolment, after
 which the learner reuses its step."""
-MAX_UNARCHIVED_ENTRY_COUNT = 2
-"""An enrolment is appended while this replica's archive lacks at most this many committed entries."""
+MAX_UNARCHIVED_ENTRY_COUNT = 5
+"""An enrolment is appended while this replica's archive lacks at most this many of the earlier entries."""
 MAX_PEER_LAG_ENTRY_COUNT, MAX_PEER_LAG_PAGE_COUNT = 8, 2
 """The same for the other archives, in entries of an enrolment and of a revocation. Each takes under a second
 to apply, after which a gateway would refuse devices."""
@@ -140,6 +142,7 @@ class AdminService:
         self._append_lock = asyncio.Lock()
         self._enrolment_plan_lock = asyncio.Lock()
         """A second thread would compete with a stop for the GIL, and gain little."""
+        self._appender = ChainAppender(log)
         self._pacer = BulkWritePacer(log, lambda: repository.list_peer_archivers())
         self._device_stop_time = -math.inf
         """When this replica last committed a revocation or a quarantine."""
@@ -347,8 +350,11 @@ class AdminService:
         await self._wait_for_due_round(request, is_isolated)
         plan = await self._update_plan(self._readers.stops, request, None)
         if isinstance(request, api.RevokeIndexes) and request.follows_page:
-            await self._pacer.wait_for_peers(self._follower.state.head_index, MAX_PEER_LAG_PAGE_COUNT)
-            await self._pacer.yield_next_index(self._follower.state.head_index)
+            await self._pacer.wait_for_peers(
+                index := self._follower.state.head_index, MAX_PEER_LAG_PAGE_COUNT
+            )
+            if await self._pacer.has_contender(index):
+                await self._pacer.yield_index(index + 1)
         async with self._append_lock:
             while True:
                 plan = await self._update_plan(self._readers.stops, request, plan)
@@ -356,7 +362,7 @@ class AdminService:
                     break
                 await self._wait_for_index(plan.result.head_index)
         if isinstance(request, api.RevokeIndexes) and plan.entry:
-            self._pacer.record_commit(plan.result.head_index)
+            self._pacer.record_append(plan.result.head_index)
         if isinstance(request, api.RevokeDevices | api.RevokeIndexes | api.SetQuarantine):
             self._device_stop_time = time.monotonic()
         return plan.result
@@ -365,39 +371,57 @@ class AdminService:
         async with self._enrolment_plan_lock:
             return await self._update_plan(self._readers.writes, request, None)
 
+    def _get_chain_index(self) -> int:
+        return self._appender.get_head_state(self._follower.state).head_index
+
     async def _wait_for_enrolment_turn(self, request: api.EnrolDevices) -> None:
-        head_index = self._key_history.chain.get_head_state(self._follower.archive).head_index
-        await self._pacer.wait_for_peers(head_index, MAX_PEER_LAG_ENTRY_COUNT)
-        await self._wait_for_index(head_index - MAX_UNARCHIVED_ENTRY_COUNT)
+        """Keep the archives near the head, and leave the next index to a round or to a writer that lost."""
+        await self._pacer.wait_for_peers(index := self._get_chain_index(), MAX_PEER_LAG_ENTRY_COUNT)
+        is_round_near = 0 < self._follower.clock.close_time - time.monotonic() < BRIEF_PRIORITY_SECONDS
+        await self._wait_for_chain_index(index - (1 if is_round_near else MAX_UNARCHIVED_ENTRY_COUNT))
         await self._wait_for_due_round(request)
-        await self._pacer.yield_next_index(head_index)
+        if await self._pacer.has_contender(index):
+            await self._appender.wait_for_appends()
+            await self._pacer.yield_index(self._get_chain_index() + 1)
+
+    async def _wait_for_chain_index(self, index: int) -> None:
+        """No entry may get `index` if an append fails."""
+        while self._follower.state.head_index < index and not self._appender.has_failed:
+            await self._follower.wait_for_index(index, 4 * POLL_SECONDS)
+
+    async def _start_enrolment(
+        self, request: api.EnrolDevices, plan: WritePlan
+    ) -> tuple[WritePlan, asyncio.Future[bool] | None]:
+        """Return the plan at its final index, and its append if it needs one."""
+        while plan.enrolment:
+            await self._wait_for_enrolment_turn(request)
+            async with self._append_lock:
+                if not self._appender.has_failed:
+                    self._follower.refresh_state()
+                    parent, now = self._appender.get_head_state(self._follower.state), time.time()
+                    chain, archive = self._key_history.chain, self._follower.archive
+                    if entry := chain.create_entry(archive, parent, plan.enrolment, now):
+                        self._pacer.record_append(index := entry.state.head_index)
+                        result = replace(plan.result, head_index=index, version=parent.version, unix_time=now)
+                        return replace(plan, result=result), self._appender.start_append(parent, entry)
+            await self._appender.wait_for_appends()
+            await self._synchronize_archive()
+            plan = await self._readers.writes.run_query(
+                plan_write, request, plan, self._key_history, CALLER.get()
+            )
+        return plan, None
 
     async def _commit_enrolment(self, request: api.EnrolDevices) -> documents.WriteResult:
         """Plan while earlier requests append, and append while the archive applies their entries."""
-        plan, chain = await self._plan_enrolment(request), self._key_history.chain
-        async with self._write_lock:
-            while plan.enrolment:
-                await self._wait_for_enrolment_turn(request)
-                async with self._append_lock:
-                    self._follower.refresh_state()
-                    entry = chain.create_entry(self._follower.archive, plan.enrolment, now := time.time())
-                    if entry and await self._log.append(entry.state.head_index, entry.data):
-                        chain.record_commit(entry)
-                        self._pacer.record_commit(entry.state.head_index)
-                        result = msgspec.structs.replace(
-                            plan.result,
-                            head_index=entry.state.head_index,
-                            version=entry.state.version,
-                            unix_time=now,
-                        )
-                        _log_commit(request, result)
-                        return result
-                if entry:
-                    await self._wait_for_index(entry.state.head_index)
-                else:
-                    await self._wait_for_index(chain.get_head_state(self._follower.archive).head_index)
-                    plan = await self._update_plan(self._readers.writes, request, plan)
-        return plan.result
+        plan = await self._plan_enrolment(request)
+        while True:
+            async with self._write_lock:
+                plan, append = await self._start_enrolment(request, plan)
+            if append is None:
+                return plan.result
+            if await append:
+                _log_commit(request, plan.result)
+                return plan.result
 
     async def _commit_ordinary_write(self, request: api.WriteRequest) -> documents.WriteResult:
         plan = None

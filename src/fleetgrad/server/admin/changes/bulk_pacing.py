@@ -28,18 +28,21 @@ class BulkWritePacer:
         self._peer_indexes: dict[str, int] = {}
         self._peer_requests: dict[str, asyncio.Task[ArchiveStatus | None]] = {}
 
-    def record_commit(self, index: int) -> None:
-        first_index = self._run_indexes.start if index == self._run_indexes.stop else index
-        self._run_indexes = range(first_index, index + 1)
+    def record_append(self, index: int) -> None:
+        is_consecutive = self._run_indexes.start < index <= self._run_indexes.stop
+        self._run_indexes = range(self._run_indexes.start if is_consecutive else index, index + 1)
 
-    async def yield_next_index(self, head_index: int) -> None:
-        """If another writer lost to this process's run up to `head_index`, wait until it has won."""
+    async def has_contender(self, head_index: int) -> bool:
+        """Return whether another writer has lost to the run, which still includes `head_index`."""
         run_indexes = self._run_indexes
-        if head_index in run_indexes and await self._log.read_lost_index() in run_indexes:
-            deadline = time.monotonic() + YIELD_TIMEOUT_SECONDS
-            while await self._log.read_head() <= head_index and time.monotonic() < deadline:
-                await asyncio.sleep(2 * POLL_SECONDS)
-            self._run_indexes = range(0)
+        return head_index in run_indexes and await self._log.read_lost_index() in run_indexes
+
+    async def yield_index(self, index: int) -> None:
+        """Wait, for a limited time, until another writer has `index`."""
+        deadline = time.monotonic() + YIELD_TIMEOUT_SECONDS
+        while await self._log.read_head() < index and time.monotonic() < deadline:
+            await asyncio.sleep(2 * POLL_SECONDS)
+        self._run_indexes = range(0)
 
     def _poll_peers(self) -> None:
         """Keep one request open to each peer, so that none waits for an unreachable one."""

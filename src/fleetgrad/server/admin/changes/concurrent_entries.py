@@ -65,7 +65,7 @@ def read_concurrent_entries(
         def is_relevant(record: AdminRecord) -> bool:
             if not record.has_body_type((Enrolment,)):
                 return True
-            summary = chain.find_summary(record) or _CACHE.get_summary(archive, record)
+            summary = chain.find_summary(record.entry_hash) or _CACHE.get_summary(archive, record)
             is_own = summary.commit_id == request.write_id.commit_id
             return is_own or have_common_value(summary.agent_ids, agent_ids)
 

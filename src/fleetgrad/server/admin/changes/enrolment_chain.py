@@ -1,9 +1,9 @@
-"""Appending enrolments that were planned before their predecessors reached the archive.
+"""Creating the entries of enrolments that were planned before their predecessors reached the archive.
 
 Invariant: a plan is moved to a later index only past rounds, and past enrolments of this process that share
 no device and no key with it and have devices of the same kind. None of these changes what its checks read, so
-its entry is the one that a plan at that index would have. Each append follows a committed entry, and is still
-a compare-and-swap of the head.
+its entry is the one that a plan at that index would have. Every lookup is by an entry's hash, so a recorded
+entry that was never committed has no effect.
 """
 
 from typing import NamedTuple
@@ -13,10 +13,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from fleetgrad.arrays import IntArray
-from fleetgrad.coordinator.entries import Enrolment, Entry, encode_entry, hash_entry
+from fleetgrad.coordinator.entries import Entry, encode_entry, hash_entry
 from fleetgrad.coordinator.state import State, apply_entry
 from fleetgrad.server.admin.changes.devices import DeviceBatch, list_name_kinds
-from fleetgrad.storage.admin_index import AdminRecord
 from fleetgrad.storage.archive import Archive
 
 _MAX_RECORDED_ENTRY_COUNT = 64
@@ -67,47 +66,49 @@ class ChainedEntry(NamedTuple):
     data: bytes
     state: State
     """After the entry."""
-    summary: EnrolmentSummary
 
 
 class EnrolmentChain:
-    """The last enrolments that this process committed. One thread changes it, and any may read it."""
+    """The last enrolment entries that this process created. One thread changes it, and any may read it."""
 
     def __init__(self) -> None:
-        self._summaries: dict[int, tuple[bytes, EnrolmentSummary]] = {}
-        self._last_state: State | None = None
+        self._entries: dict[bytes, tuple[bytes, EnrolmentSummary]] = {}
+        """The parent's hash and the summary, by hash."""
 
-    def find_summary(self, record: AdminRecord) -> EnrolmentSummary | None:
-        recorded_hash, summary = self._summaries.get(record.entry_index, (b"", None))
-        return summary if recorded_hash == record.entry_hash else None
+    def find_summary(self, entry_hash: bytes) -> EnrolmentSummary | None:
+        return self._entries.get(entry_hash, (b"", None))[1]
 
-    def get_head_state(self, archive: Archive) -> State:
-        """Return the latest state that is known to be committed."""
-        state = self._last_state
-        return state if state and state.head_index > archive.head_index else archive.state
+    def _list_unarchived_hashes(self, archive: Archive, state: State) -> list[bytes] | None:
+        """Return None unless recorded entries lead from the archive's head to `state`."""
+        hashes = [state.head_hash]
+        while len(hashes) <= state.head_index - archive.head_index and hashes[-1] in self._entries:
+            hashes.append(self._entries[hashes[-1]][0])
+        return hashes[:-1] if hashes[-1] == archive.head_hash else None
 
-    def create_entry(self, archive: Archive, enrolment: PreparedEnrolment, now: float) -> ChainedEntry | None:
-        """Return the successor of `get_head_state`, or None if `enrolment` needs a new plan.
+    def create_entry(
+        self, archive: Archive, parent: State, enrolment: PreparedEnrolment, unix_time: float
+    ) -> ChainedEntry | None:
+        """Return the successor of `parent`, or None if `enrolment` needs a new plan.
 
-        `archive` must have reached the snapshot of the plan.
+        `archive` has reached the plan's snapshot. `parent` is its state, or that of a later chained entry.
         """
-        parent, snapshot_index = self.get_head_state(archive), enrolment.entry.index - 1
+        snapshot_index, hashes = enrolment.entry.index - 1, self._list_unarchived_hashes(archive, parent)
         assert snapshot_index <= archive.head_index
-        records = archive.entries.admin_index.list_records(snapshot_index, archive.state)
-        summaries = [self.find_summary(record) for record in records]
-        for index in range(archive.head_index + 1, parent.head_index + 1):
-            summaries.append(self._summaries.get(index, (b"", None))[1])
-        if not all(summary and enrolment.summary.is_independent_of(summary) for summary in summaries):
+        if hashes is None:
+            return None
+        hashes += (
+            r.entry_hash for r in archive.entries.admin_index.list_records(snapshot_index, archive.state)
+        )
+        if not all(
+            other and enrolment.summary.is_independent_of(other) for other in map(self.find_summary, hashes)
+        ):
             return None
         entry = replace(
-            enrolment.entry, index=parent.head_index + 1, parent_hash=parent.head_hash, unix_time=now
+            enrolment.entry, index=parent.head_index + 1, parent_hash=parent.head_hash, unix_time=unix_time
         )
-        assert isinstance(entry.body, Enrolment)
         data = encode_entry(replace(entry, body=enrolment.encoded_body))
-        return ChainedEntry(data, apply_entry(parent, entry, hash_entry(data)), enrolment.summary)
-
-    def record_commit(self, entry: ChainedEntry) -> None:
-        self._last_state = entry.state
-        self._summaries[entry.state.head_index] = entry.state.head_hash, entry.summary
-        if len(self._summaries) > _MAX_RECORDED_ENTRY_COUNT:
-            del self._summaries[next(iter(self._summaries))]
+        state = apply_entry(parent, entry, hash_entry(data))
+        self._entries[state.head_hash] = parent.head_hash, enrolment.summary
+        if len(self._entries) > _MAX_RECORDED_ENTRY_COUNT:
+            del self._entries[next(iter(self._entries))]
+        return ChainedEntry(data, state)

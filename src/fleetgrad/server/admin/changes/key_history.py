@@ -127,7 +127,7 @@ class KeyHistory:
             self._lock.release()
 
     def _read_pairs(self, archive: Archive, record: AdminRecord) -> tuple[IntArray, frozenset[bool]]:
-        if summary := self.chain.find_summary(record):
+        if summary := self.chain.find_summary(record.entry_hash):
             return summary.key_pairs, summary.device_kinds
         body = decode_entry(archive.entries.read_admin_entry(record)).body
         assert isinstance(body, Enrolment)

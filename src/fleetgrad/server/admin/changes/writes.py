@@ -320,8 +320,9 @@ def _create_body(
 
 def _is_still_valid(archive: Archive, plan: WritePlan) -> bool:
     """Rounds change nothing that a body depends on, except the parent of a new version."""
+    index = plan.enrolment.entry.index if plan.enrolment else plan.result.head_index
     return not isinstance(plan.body, Rollback | JobUpdate | Promotion | Resumption | JobPart) and not (
-        archive.entries.admin_index.list_records(plan.result.head_index - 1, archive.state)
+        archive.entries.admin_index.list_records(index - 1, archive.state)
     )
 
 

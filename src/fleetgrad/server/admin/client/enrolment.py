@@ -27,7 +27,7 @@ Item = TypeVar("Item")
 SendRequest = Callable[[api.Request, type[Any]], Any]
 
 MIN_PIPELINED_DEVICE_COUNT = MAX_UNSORTED_DEVICE_COUNT
-_COMMIT_DEPTH, _CHECK_DEPTH = 8, 15
+_COMMIT_DEPTH, _CHECK_DEPTH = 10, 15
 """The requests in flight. Each needs a new connection, which takes up to ten round trips for a batch."""
 _ITEMS_PER_MEASUREMENT = 256
 _MIN_OWN_ENTRY_COUNT = 16
