@@ -2,6 +2,7 @@ import asyncio
 import os
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 from nacl.bindings import crypto_scalarmult
@@ -84,6 +85,7 @@ def test_late_attempt_of_a_redundant_enrolment_does_not_undo_a_key_rotation(coor
 def test_agent_id_collision_is_refused_within_a_request_and_against_the_log(coordinator, monkeypatch):
     enrolled_id = devices.compute_agent_id("device-0")
     monkeypatch.setattr(devices, "compute_agent_id", lambda name: enrolled_id)
+    monkeypatch.setattr(devices, "hash_device_names", lambda names: np.full(len(names), enrolled_id))
     for names, other_name in ((["a", "b"], "a"), (["b"], "device-0")):
         request = api.EnrolDevices(create_write_id(coordinator), [Device(n, os.urandom(32)) for n in names])
         with pytest.raises(InputError, match=f"'b' has the same agent ID as name='{other_name}'"):

@@ -188,7 +188,7 @@ class Gateway:
                 case Rollback(step=step):
                     self._rollback_version = max(self._rollback_version, step.version)
                 case Enrolment(devices=devices):
-                    for device in devices:
+                    for device in self.sessions.select_known_devices(devices):
                         if agent_index := self.sessions.update_session(device):
                             self.pending.remove_other_keys(agent_index, device.public_key)
                 case Revocation(agent_indexes=agent_indexes):

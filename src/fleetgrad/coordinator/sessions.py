@@ -8,7 +8,7 @@ None of this is needed for safety. At-most-once application rests on the committ
 
 import sys
 from collections.abc import Callable, Mapping
-from itertools import repeat
+from itertools import compress, repeat
 from typing import NamedTuple
 
 import msgspec
@@ -19,7 +19,13 @@ from fleetgrad.coordinator.batches import KEY, Rows
 from fleetgrad.coordinator.committed import AgentRecord, CommittedState
 from fleetgrad.coordinator.entries import Device
 from fleetgrad.native.datagrams import HOST
-from fleetgrad.protocol.envelope import EnvelopeError, SessionKeys, compute_agent_id, derive_public_key
+from fleetgrad.protocol.envelope import (
+    EnvelopeError,
+    SessionKeys,
+    compute_agent_id,
+    derive_public_key,
+    hash_device_names,
+)
 
 MAX_SESSIONS = 1_000_000
 """A session takes about 350 bytes."""
@@ -145,6 +151,11 @@ class SessionTable:
     def _remove_sessions(self, indexes: IntArray) -> None:
         self._free_indexes += map(self._indexes.pop, self.rows["agent_id"][indexes].tolist())
         self.rows["agent_id"][indexes] = _NO_AGENT_ID
+
+    def select_known_devices(self, devices: list[Device]) -> list[Device]:
+        """Return those of `devices` that have a session, which few of a large enrolment do."""
+        agent_ids = hash_device_names([device.name for device in devices]).tolist()
+        return list(compress(devices, map(self._indexes.__contains__, agent_ids)))
 
     def update_session(self, device: Device) -> int | None:
         """Apply an enrolment, and return the agent index if the device had a session.

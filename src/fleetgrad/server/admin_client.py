@@ -50,6 +50,7 @@ from fleetgrad.server.admin.client.enrolment import (
 )
 from fleetgrad.server.admin.client.job_upload import upload_job
 from fleetgrad.server.admin.client.label_shares import set_label_share
+from fleetgrad.server.admin.client.pipeline import map_concurrently
 from fleetgrad.server.admin.client.selection import LabelRevocation, iterate_complete_pages, revoke_pages
 from fleetgrad.server.admin.client.transport import AdminTransport, UnknownRequestError
 from fleetgrad.server.admin.documents import DeviceRecord, WriteResult
@@ -60,6 +61,8 @@ __all__ = ["AccessDeniedError", "AdminClient", "ClusterJob", "CommittedPolicy", 
 _DOWNLOAD_TIMEOUT_SECONDS = 120.0
 _FIRST_STOP_PAGE_SIZE = 1000
 """A small first page lets a mass revocation begin early."""
+_LOOKUP_DEPTH = 2
+"""A replica has four threads for lookups, and a stop needs one."""
 _OPTIONAL_LINK = cast(type[RepositoryLink | None], RepositoryLink | None)
 
 Parameters = ParamSpec("Parameters")
@@ -420,7 +423,9 @@ class AdminClient:
                     return self.send_request(api.LookUpDevices(batch), list[DeviceRecord])
             return self.send_request(api.FindDevices(batch), list[DeviceRecord])
 
-        return {record.name: record for batch in split_into_requests(names) for record in find_batch(batch)}
+        batches = list(split_into_requests(names))
+        pages = map_concurrently(find_batch, batches, _LOOKUP_DEPTH if len(batches) > 1 else 1)
+        return {record.name: record for page in pages for record in page}
 
     def get_device(self, name: str) -> DeviceRecord:
         for record in self.find_devices([name]).values():

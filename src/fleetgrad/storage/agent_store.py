@@ -17,7 +17,7 @@ import numpy as np
 from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.committed import AgentRecord
 from fleetgrad.coordinator.entries import Device
-from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.protocol.envelope import hash_device_names
 from fleetgrad.storage.archive_database import ArchiveDatabase, encode_json
 from fleetgrad.storage.archive_schema import AGENT_CHECKSUM, AGENT_CHECKSUM_TEXT, compute_agent_checksum
 from fleetgrad.storage.label_search import join_conditions, match_agent, match_json_member
@@ -44,7 +44,7 @@ class AgentStore:
         self._database = database
 
     def add_devices(self, devices: Sequence[Device]) -> None:
-        agent_ids = [compute_agent_id(device.name) for device in devices]
+        agent_ids = hash_device_names([device.name for device in devices]).tolist()
         if len(set(agent_ids)) < len(agent_ids) or not self._insert_new_devices(agent_ids, devices):
             self._upsert_devices(agent_ids, devices)
 

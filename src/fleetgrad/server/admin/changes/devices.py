@@ -11,12 +11,13 @@ import numpy as np
 from fleetgrad.arrays import IntArray
 from fleetgrad.coordinator.entries import Device, Enrolment, Entry
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.envelope import KEY_SIZE, compute_agent_id
+from fleetgrad.protocol.envelope import KEY_SIZE, compute_agent_id, hash_device_names
 from fleetgrad.server.admin.api import MAX_LABEL_COUNT
 from fleetgrad.server.admin.documents import DeviceRecord
 
 SIMULATED_NAME_PREFIX = "simulated-"
-_SIMULATED_NAME_PATTERN = re.compile(f"{SIMULATED_NAME_PREFIX}(0|[1-9][0-9]*)")
+_SIMULATED_NAME_PATTERN = re.compile(f"{SIMULATED_NAME_PREFIX}(?:0|[1-9][0-9]*)")
+_SIMULATED_LINES_PATTERN = re.compile(f"(?:{_SIMULATED_NAME_PATTERN.pattern}\n)++")
 MAX_TEXT_LENGTH = 128
 _TEXT_RULE = f"must have 1 to {MAX_TEXT_LENGTH} printable characters, with no space at either end"
 
@@ -36,16 +37,16 @@ _SMALL_ORDER_COORDINATES = frozenset(
 
 
 def _hash_names(names: Sequence[str]) -> IntArray:
-    agent_ids = np.fromiter(map(compute_agent_id, names), np.int64)
+    agent_ids = hash_device_names(names)
     agent_ids.flags.writeable = False
     return agent_ids
 
 
-_hash_recent_names = lru_cache(16)(_hash_names)
+_hash_recent_names = lru_cache(4)(_hash_names)
 
 
 def compute_agent_ids(names: Sequence[str]) -> IntArray:
-    """A large entry's plan, the key index and the device table share one result."""
+    """The steps of a large entry's plan share one result."""
     return _hash_recent_names(tuple(names)) if len(names) in _CACHED_NAME_COUNTS else _hash_names(names)
 
 
@@ -89,8 +90,10 @@ def is_simulated_name(name: str) -> bool:
 
 def list_name_kinds(names: Sequence[str]) -> dict[bool, int]:
     """Return the index of one name for each value of `is_simulated_name`."""
-    if SIMULATED_NAME_PREFIX not in "".join(names):
+    if SIMULATED_NAME_PREFIX not in (text := "\n".join(names) + "\n"):
         return {False: 0} if names else {}
+    if text.count("\n") == len(names) and _SIMULATED_LINES_PATTERN.fullmatch(text):
+        return {True: len(names) - 1}
     return {match is not None: i for i, match in enumerate(map(_SIMULATED_NAME_PATTERN.fullmatch, names))}
 
 
@@ -189,6 +192,9 @@ class DeviceBatch(NamedTuple):
         return [self.devices[i] for i in list_name_kinds([d.name for d in self.devices]).values()]
 
     def select_devices(self, indexes: IntArray) -> "DeviceBatch":
+        """`indexes` are ascending."""
+        if len(indexes) == len(self.devices):
+            return self
         devices = list(map(self.devices.__getitem__, indexes.tolist()))
         return DeviceBatch(devices, self.agent_ids[indexes], self.key_hashes[indexes])
 
@@ -205,7 +211,9 @@ def create_batch(devices: list[Device]) -> DeviceBatch:
     if not (
         _are_valid_texts(names)
         and max(map(len, labels), default=0) <= MAX_LABEL_COUNT
-        and _are_valid_labels(set(chain(*labels)), set(chain(*map(dict.values, labels))))
+        and _are_valid_labels(
+            set(chain.from_iterable(labels)), set(chain.from_iterable(map(dict.values, labels)))
+        )
         and set(map(len, keys)) <= {KEY_SIZE}
     ):
         index_devices(devices)
