@@ -30,7 +30,7 @@ from fleetgrad.server.admin.access import (
     Caller,
     find_required_access,
 )
-from fleetgrad.server.admin.changes.bulk_pacing import BulkWritePacer
+from fleetgrad.server.admin.changes.bulk_pacing import MAX_LAG_SECONDS, BulkWritePacer
 from fleetgrad.server.admin.changes.chained_appends import ChainAppender
 from fleetgrad.server.admin.changes.conflicts import is_stop
 from fleetgrad.server.admin.changes.key_history import KeyHistory
@@ -63,11 +63,6 @@ ROUND_PRIORITY_SECONDS = 3.0
 BRIEF_PRIORITY_SECONDS = 0.5
 """The same for a stop or a change of the rollout, which must commit within 2 s, and for an enrolment, after
 which the learner reuses its step."""
-MAX_UNARCHIVED_ENTRY_COUNT = 5
-"""An enrolment is appended while this replica's archive lacks at most this many of the earlier entries."""
-MAX_PEER_LAG_ENTRY_COUNT, MAX_PEER_LAG_PAGE_COUNT = 8, 2
-"""The same for the other archives, in entries of an enrolment and of a revocation. Each takes under a second
-to apply, after which a gateway would refuse devices."""
 
 _KEY_HISTORY_INTERVAL_SECONDS = 2.0
 _DISCONNECTION_POLL_SECONDS = 0.1
@@ -143,7 +138,7 @@ class AdminService:
         self._enrolment_plan_lock = asyncio.Lock()
         """A second thread would compete with a stop for the GIL, and gain little."""
         self._appender = ChainAppender(log)
-        self._pacer = BulkWritePacer(log, lambda: repository.list_peer_archivers())
+        self._pacer = BulkWritePacer(log, self._read_archived_index, lambda: repository.list_peer_archivers())
         self._device_stop_time = -math.inf
         """When this replica last committed a revocation or a quarantine."""
         self._key_history = KeyHistory(config.devices_path / "key-history")
@@ -350,9 +345,7 @@ class AdminService:
         await self._wait_for_due_round(request, is_isolated)
         plan = await self._update_plan(self._readers.stops, request, None)
         if isinstance(request, api.RevokeIndexes) and request.follows_page:
-            await self._pacer.wait_for_peers(
-                index := self._follower.state.head_index, MAX_PEER_LAG_PAGE_COUNT
-            )
+            await self._pacer.wait_for_archives(index := self._follower.state.head_index)
             if await self._pacer.has_contender(index):
                 await self._pacer.yield_index(index + 1)
         async with self._append_lock:
@@ -371,23 +364,22 @@ class AdminService:
         async with self._enrolment_plan_lock:
             return await self._update_plan(self._readers.writes, request, None)
 
+    def _read_archived_index(self) -> int:
+        self._follower.refresh_state()
+        return self._follower.state.head_index
+
     def _get_chain_index(self) -> int:
         return self._appender.get_head_state(self._follower.state).head_index
 
     async def _wait_for_enrolment_turn(self, request: api.EnrolDevices) -> None:
         """Keep the archives near the head, and leave the next index to a round or to a writer that lost."""
-        await self._pacer.wait_for_peers(index := self._get_chain_index(), MAX_PEER_LAG_ENTRY_COUNT)
-        is_round_near = 0 < self._follower.clock.close_time - time.monotonic() < BRIEF_PRIORITY_SECONDS
-        await self._wait_for_chain_index(index - (1 if is_round_near else MAX_UNARCHIVED_ENTRY_COUNT))
+        index, remaining_seconds = self._get_chain_index(), self._follower.clock.close_time - time.monotonic()
+        max_lag_seconds = remaining_seconds if 0 < remaining_seconds < MAX_LAG_SECONDS else MAX_LAG_SECONDS
+        await self._pacer.wait_for_archives(index, max_lag_seconds, lambda: self._appender.has_failed)
         await self._wait_for_due_round(request)
         if await self._pacer.has_contender(index):
             await self._appender.wait_for_appends()
             await self._pacer.yield_index(self._get_chain_index() + 1)
-
-    async def _wait_for_chain_index(self, index: int) -> None:
-        """No entry may get `index` if an append fails."""
-        while self._follower.state.head_index < index and not self._appender.has_failed:
-            await self._follower.wait_for_index(index, 4 * POLL_SECONDS)
 
     async def _start_enrolment(
         self, request: api.EnrolDevices, plan: WritePlan
