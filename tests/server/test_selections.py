@@ -105,7 +105,7 @@ def test_mass_revocation_begins_before_its_search_ends(cluster, monkeypatch):
     requests = []
     cluster.intercept = lambda request, answer: requests.append(type(request)) or answer(request)
     assert cluster.run_command("agents", "revoke", "--label", "site=north")["revoked_count"] == 5
-    assert requests[:4] == [api.SelectDevices, api.GetHeadIndex, api.RevokeDevices, api.SelectDevices]
+    assert requests[:4] == [api.SelectIndexes, api.GetHeadIndex, api.RevokeIndexes, api.SelectIndexes]
 
 
 def test_revocation_fails_if_a_damaged_row_may_have_the_label(cluster):

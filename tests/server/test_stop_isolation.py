@@ -38,24 +38,26 @@ ENDLESS_STATEMENT = "WITH RECURSIVE n(i) AS (SELECT 1 UNION ALL SELECT i + 1 FRO
 class AdminProcess:
     """The real service, readers and device table, on an event loop in a thread. The log is the archive."""
 
-    def __init__(self, cluster, loop):
+    def __init__(self, cluster, loop, log=None):
         config = load_replica_config(ClusterLayout(cluster.directory).get_replica_config_path("replica-0"))
         self.cluster, self.loop, self.before_append = cluster, loop, lambda: None
         config.archive_path.parent.mkdir(parents=True, exist_ok=True)
-        config.archive_path.symlink_to(next(config.credentials_path.parent.rglob("*.sqlite")))
+        if not config.archive_path.exists():
+            config.archive_path.symlink_to(next(config.credentials_path.parent.rglob("*.sqlite")))
         self.readers = create_admin_readers(config.archive_path, None)
         self.devices = DeviceService(config, None, self.readers.device_table, self, None)
         monitor = SimpleNamespace(collector=SimpleNamespace(fetch_reports=None))
         follower, releases = ArchiveFollower(config.archive_path), ReleaseRecord(config.releases_path, None)
+        repository = SimpleNamespace(list_peer_archivers=list)
         self.service = service.AdminService(
-            config, follower, self.readers, self, monitor, None, self.devices, releases, None
+            config, follower, self.readers, log or self, monitor, None, self.devices, releases, repository
         )
         cluster.intercept = self._intercept
 
     async def confirm_head(self, timeout_seconds):
         return self.cluster.archive.head_index
 
-    async def append(self, index, entry):
+    async def append(self, index, entry, link=None):
         self.before_append()
         if is_next := index == self.cluster.archive.head_index + 1:
             self.cluster.archive.append_entries([entry])

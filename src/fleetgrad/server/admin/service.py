@@ -138,7 +138,7 @@ class AdminService:
         self._enrolment_plan_lock = asyncio.Lock()
         """A second thread would compete with a stop for the GIL, and gain little."""
         self._appender = ChainAppender(log)
-        self._pacer = BulkWritePacer(log, self._read_archived_index, lambda: repository.list_peer_archivers())
+        self._pacer = BulkWritePacer(log, self._read_archived_index, repository.list_peer_archivers)
         self._device_stop_time = -math.inf
         """When this replica last committed a revocation or a quarantine."""
         self._key_history = KeyHistory(config.devices_path / "key-history")
