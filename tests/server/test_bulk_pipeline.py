@@ -1,6 +1,7 @@
 """Two admin processes pipeline enrolments into an etcd that delays, reorders, repeats and loses requests."""
 
 import asyncio
+import contextlib
 import itertools
 import os
 import random
@@ -97,13 +98,12 @@ class PipelineCluster:
             replica_index = request.write_id.commit_id[0] % 2
             if self.etcd.rng.random() < self.etcd.fault_probability / 2:
                 self.replicas[1 - replica_index].start_request(request)
-        for attempt_index in itertools.count():
+        for attempt_index in range(50):
             if self.follower.done():
                 self.follower.result()
-            try:
+            with contextlib.suppress(api.UnavailableError):
                 return self.replicas[(replica_index + attempt_index) % 2]._intercept(request, answer)
-            except api.UnavailableError:
-                assert attempt_index < 50
+        raise AssertionError(f"no replica served {request}")
 
     def list_entries(self):
         entries = map(self.etcd.get_entry, itertools.count(self.first_index))

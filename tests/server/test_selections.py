@@ -43,7 +43,8 @@ class RacingTable:
 
     def _intercept(self, request, answer):
         if isinstance(request, api.DeviceQuery):
-            return asyncio.run(answer_device_request(self._cluster, self, request))
+            with self._cluster._archive_lock:  # a revocation selects its next page in a thread
+                return asyncio.run(answer_device_request(self._cluster, self, request))
         return answer(request)
 
     async def search_labels(self, search):
