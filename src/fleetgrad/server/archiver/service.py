@@ -8,7 +8,7 @@ import logging
 import math
 import sqlite3
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from typing import NoReturn, TypeVar
 
@@ -44,6 +44,7 @@ Result = TypeVar("Result")
 _BATCH_ENTRY_COUNT = 64
 _BATCH_BYTES = 2 * MAX_ENTRY_BYTES
 """Bounds a response to a peer."""
+_TRANSACTION_BYTES = MAX_ENTRY_BYTES * 3 // 8
 _POLL_SECONDS = 0.25
 _EARLY_NOTIFICATION_SECONDS = 0.02
 _MIN_RETRY_SECONDS = 1.0
@@ -51,6 +52,17 @@ _MAX_RETRY_SECONDS = 30.0
 _SLOW_ACCESS_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
+
+
+def _split_entries(entries: list[bytes]) -> Iterator[list[bytes]]:
+    """Readers see a transaction only at its end, so each large entry gets its own."""
+    batch, byte_count = [], 0
+    for number, entry in enumerate(entries, 1):
+        batch.append(entry)
+        byte_count += len(entry)
+        if byte_count >= _TRANSACTION_BYTES or number == len(entries):
+            yield batch
+            batch, byte_count = [], 0
 
 
 class BlockedArchiveError(DamagedArchiveError):
@@ -235,7 +247,8 @@ class Archiver:
 
     async def _copy_from_log(self) -> None:
         while entries := await self.log.read_entries(self.status.head_index + 1, _BATCH_ENTRY_COUNT):
-            await self._append_entries(entries)
+            for batch in _split_entries(entries):
+                await self._append_entries(batch)
         self._record_trim_index((await self.log.read_bounds()).trim_index)
 
     def _record_trim_index(self, trim_index: int) -> None:

@@ -5,7 +5,7 @@ import tempfile
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from itertools import chain, islice, pairwise
-from typing import Any, Generic, TypeVar
+from typing import Generic, TypeVar
 
 import msgspec
 import numpy as np
@@ -26,6 +26,9 @@ Segment = TypeVar("Segment")
 MAX_UNSORTED_DEVICE_COUNT = 100_000
 """Above this, devices are enrolled in agent ID order, so that each entry rewrites few pages of the archive's
 index instead of all of them (journal/decisions/admin-writes.md). Below it, they keep their order."""
+CACHED_DEVICE_COUNT = 4000
+"""The objects of this many devices fit a core's cache. Each check of a batch reads them again."""
+_ENCODER = msgspec.msgpack.Encoder()
 _BUCKET_BITS = 9
 _BUCKET_SHIFT = 63 - _BUCKET_BITS
 
@@ -73,9 +76,12 @@ class DeviceSpool:
     """
 
     def __init__(self, resources: contextlib.ExitStack) -> None:
-        self._device_file = SegmentFile(resources, tuple[bytes, list[msgspec.Raw]])
+        self._device_file = SegmentFile(resources, tuple[bytes, list[bytes]])
         self._key_file = SegmentFile(resources, bytes)
-        self._unwritten_batches: list[DeviceBatch] = []
+        self._unsorted_batches: list[DeviceBatch] = []
+        self._buffered_devices: list[bytes] = []
+        self._buffered_pairs: list[IntArray] = []
+        """The key hashes and agent IDs of `_buffered_devices`."""
         self._added_count = 0
         self._has_unique_keys = False
         self.device_count = 0
@@ -85,30 +91,35 @@ class DeviceSpool:
 
     def add_devices(self, devices: Iterable[Device]) -> None:
         iterator = iter(devices)
-        while chunk := list(islice(iterator, MAX_UNSORTED_DEVICE_COUNT)):
+        while chunk := list(islice(iterator, CACHED_DEVICE_COUNT)):
             self.add_batch(create_batch(chunk))
 
     def add_batch(self, batch: DeviceBatch) -> None:
-        self._unwritten_batches.append(batch)
+        self._unsorted_batches.append(batch)
         self._added_count += len(batch.devices)
         self._has_unique_keys = False
         self.devices_by_kind |= {is_simulated_name(d.name): d for d in batch.list_kind_examples()}
-        while self._added_count > MAX_UNSORTED_DEVICE_COUNT and self._unwritten_batches:
-            self._write_batch(self._unwritten_batches.pop())
+        while self._added_count > MAX_UNSORTED_DEVICE_COUNT and self._unsorted_batches:
+            devices, agent_ids, key_hashes = self._unsorted_batches.pop()
+            self._buffered_devices += map(_ENCODER.encode, devices)
+            self._buffered_pairs.append(np.column_stack([key_hashes, agent_ids]))
+        if len(self._buffered_devices) >= MAX_UNSORTED_DEVICE_COUNT:
+            self._write_buffer()
 
-    def _write_batch(self, batch: DeviceBatch) -> None:
-        for bucket, indexes in _split_into_buckets(batch.agent_ids):
-            devices: list[Any] = list(map(batch.devices.__getitem__, indexes.tolist()))
-            self._device_file.write_segment((batch.agent_ids[indexes].tobytes(), devices), bucket)
-        pairs = np.column_stack([batch.key_hashes, batch.agent_ids])
-        for bucket, indexes in _split_into_buckets(batch.key_hashes):
+    def _write_buffer(self) -> None:
+        pairs, get_device = np.concatenate(self._buffered_pairs), self._buffered_devices.__getitem__
+        for bucket, indexes in _split_into_buckets(pairs[:, 1]):
+            segment = pairs[indexes, 1].tobytes(), list(map(get_device, indexes.tolist()))
+            self._device_file.write_segment(segment, bucket)
+        for bucket, indexes in _split_into_buckets(pairs[:, 0]):
             self._key_file.write_segment(pairs[indexes].tobytes(), bucket)
+        self._buffered_devices, self._buffered_pairs = [], []
 
     def _read_bucket(self, bucket: int) -> tuple[IntArray, list[msgspec.Raw]]:
         id_parts, device_parts = zip(*self._device_file.iterate_segments(bucket), strict=True)
         agent_ids, devices = np.frombuffer(b"".join(id_parts), np.int64), list(chain(*device_parts))
         order = agent_ids.argsort()
-        return agent_ids[order], list(map(devices.__getitem__, order.tolist()))
+        return agent_ids[order], list(map(msgspec.Raw, map(devices.__getitem__, order.tolist())))
 
     def _check_keys_are_unique(self) -> None:
         for bucket in self._key_file.list_buckets():
@@ -123,9 +134,11 @@ class DeviceSpool:
         self._has_unique_keys = True
 
     def _read_chunks(self) -> Iterator[list[Device] | list[msgspec.Raw]]:
-        if batches := self._unwritten_batches:
+        if batches := self._unsorted_batches:
             devices = list(chain.from_iterable(batch.devices for batch in batches))
             yield create_batch(devices).devices if len(batches) > 1 else devices
+        if self._buffered_devices:
+            self._write_buffer()
         if not self._has_unique_keys:
             self._check_keys_are_unique()
         for agent_ids, encoded in map(self._read_bucket, self._device_file.list_buckets()):

@@ -3,12 +3,14 @@
 import bisect
 import contextlib
 from collections.abc import Callable, Iterable, Iterator
-from itertools import chain, cycle, islice
+from concurrent.futures import Future, ThreadPoolExecutor, as_completed
+from itertools import chain, islice
 from typing import Any, TypeVar, cast
 
 import msgspec
 from msgspec.structs import replace
 
+from fleetgrad.config.replica import REPLICA_COUNTS
 from fleetgrad.coordinator.entries import (
     COMMAND_ID_SIZE,
     Device,
@@ -27,7 +29,7 @@ Item = TypeVar("Item")
 SendRequest = Callable[[api.Request, type[Any]], Any]
 
 MIN_PIPELINED_DEVICE_COUNT = MAX_UNSORTED_DEVICE_COUNT
-_COMMIT_DEPTH, _CHECK_DEPTH = 10, 15
+_COMMIT_DEPTH, _CHECKS_PER_SENDER = 12, 5
 """The requests in flight. Each needs a new connection, which takes up to ten round trips for a batch."""
 _ITEMS_PER_MEASUREMENT = 256
 _MIN_OWN_ENTRY_COUNT = 16
@@ -63,18 +65,24 @@ def _iterate_batches(spool: DeviceSpool) -> Iterator[list[Device]]:
 
 
 def check_enrolment(senders: Iterable[SendRequest], spool: DeviceSpool, template: api.EnrolDevices) -> None:
-    """Let `senders` check the batches in turn. The first needs no check: its refusal commits nothing."""
+    """Each of `senders` checks as many batches as it can, but not the first: its refusal commits nothing."""
 
-    def check_devices(item: tuple[list[Device], SendRequest]) -> SendRequest:
-        devices, send_request = item
+    def check_devices(send_request: SendRequest, devices: list[Device]) -> SendRequest:
         switches = template.allows_mixed_fleet, template.reuses_keys
         send_request(api.CheckEnrolment(template.write_id, devices, *switches), WriteResult)
         return send_request
 
-    items = zip(islice(_iterate_batches(spool), 1, None), cycle(senders))
-    used_senders = list(map_concurrently(check_devices, items, _CHECK_DEPTH))
+    unused_senders = (sender for sender in senders for _ in range(_CHECKS_PER_SENDER))
+    checks = set[Future[SendRequest]]()
+    with ThreadPoolExecutor(_CHECKS_PER_SENDER * max(REPLICA_COUNTS)) as executor:
+        for devices in islice(_iterate_batches(spool), 1, None):
+            if (send_request := next(unused_senders, None)) is None:
+                checks.remove(check := next(as_completed(checks)))
+                send_request = check.result()
+            checks.add(executor.submit(check_devices, send_request, devices))
+    used_senders = [check.result() for check in checks]
     if used_senders and len(spool.devices_by_kind) > 1:
-        check_devices((list(spool.devices_by_kind.values()), used_senders[0]))
+        check_devices(used_senders[0], list(spool.devices_by_kind.values()))
 
 
 def _may_conflict(data: bytes) -> bool:
