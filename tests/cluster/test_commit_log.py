@@ -17,7 +17,7 @@ from fleetgrad.deployment.launcher import wait_for_exit
 from fleetgrad.errors import InputError
 from fleetgrad.server.connections import create_session, open_commit_log
 from fleetgrad.server.learner.election import LearnerElection
-from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES, EtcdError, NoQuorumError, TrimmedError
+from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES, ChainLink, EtcdError, NoQuorumError, TrimmedError
 from fleetgrad.storage.etcd_wal import WalReader
 from tests.cluster.harness import TIMEOUT_SECONDS, StorageCluster, wait_until
 
@@ -54,6 +54,24 @@ def test_append_refuses_a_gap_and_an_oversized_entry(cluster):
     with pytest.raises(InputError, match=f"the limit is {MAX_ENTRY_BYTES}"):
         cluster.call_log(name, lambda log: log.append(index, bytes(MAX_ENTRY_BYTES + 1)))
     assert cluster.call_log(name, lambda log: log.confirm_head(TIMEOUT_SECONDS)) == index - 1
+
+
+def test_linked_append_needs_its_parent_and_a_lost_append_is_recorded(cluster):
+    name, index = cluster.names[0], len(cluster.committed) + 1
+
+    def append_entry(index, entry, link=None):
+        return cluster.call_log(name, lambda log: log.append(index, entry, TIMEOUT_SECONDS, link))
+
+    parent = cluster.create_next_entry()
+    assert append_entry(index, parent, ChainLink(b"parent", None))
+    cluster.record_commit(parent)
+    assert not append_entry(index, b"loser")
+    assert not append_entry(index + 1, b"orphan", ChainLink(b"orphan", b"loser"))
+    assert cluster.call_log(name, lambda log: log.read_lost_index()) == index
+    child = cluster.create_next_entry()
+    assert append_entry(index + 1, child, ChainLink(b"child", b"parent"))
+    cluster.record_commit(child)
+    cluster.assert_recovered()
 
 
 def test_largest_entry_is_committed(cluster):

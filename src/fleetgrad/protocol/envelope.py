@@ -45,7 +45,7 @@ def hash_device_names(device_names: Iterable[str]) -> npt.NDArray[np.int64]:
     for name in map(str.encode, device_names):
         (name_hash := copy_hash()).update(name)
         digests.append(name_hash.digest())
-    return np.frombuffer(b"".join(digests), "<i8")[::2] & (2**63 - 1)
+    return np.asarray(np.frombuffer(b"".join(digests), "<i8")[::2] & (2**63 - 1))
 
 
 def derive_public_key(private_key: bytes) -> bytes:

@@ -21,7 +21,7 @@ from fleetgrad.storage.archive import Archive
 
 MAX_TABLE_ROW_COUNT, MAX_SCANNED_ROW_COUNT, MAX_VERIFIED_ROW_COUNT = 4_000_000, 500_000, 100_000
 """The devices that one page examines: in the device table, in the archive, and with their checksums."""
-MAX_REVOKED_BLOCK_COUNT, _BLOCK_ROW_COUNT = 8000, 32
+MAX_REVOKED_BLOCK_COUNT, _BLOCK_ROW_COUNT = 10_000, 32
 """A block of rows is about one page of the archive's file. This bounds the pages that a revocation rewrites,
 and thus how long it delays the next entry."""
 
