@@ -1,5 +1,6 @@
 """An enrolment gives the same columns in a child process, and whatever its devices' indexes are."""
 
+import contextlib
 import multiprocessing.connection
 import os
 import random
@@ -12,6 +13,8 @@ from fleetgrad.coordinator.entries import Device, Enrolment, Revocation, Rollout
 from fleetgrad.coordinator.rollout import compute_threshold, may_device_act
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server import enrolment_pool
+from fleetgrad.server.admin.changes import key_history
+from fleetgrad.server.admin.changes.devices import hash_public_keys
 from fleetgrad.server.devices import enrolments, permissions
 from fleetgrad.server.devices.labels import hash_label
 from fleetgrad.server.devices.table import DeviceTable
@@ -116,6 +119,18 @@ def test_idle_children_end_without_a_new_entry(tmp_path, monkeypatch):
     monkeypatch.setattr(enrolment_pool, "_IDLE_SECONDS", 0)
     table.follow_log(archive)
     assert multiprocessing.connection.wait([child.sentinel], 60)
+
+
+def test_children_give_the_same_key_history(tmp_path, monkeypatch):
+    archive, names = create_log(tmp_path / "archive", 3)
+    enable_children(monkeypatch)
+    monkeypatch.setattr(key_history, "_UNPOOLED_ENTRY_COUNT", 5)
+    monkeypatch.setattr(key_history, "decode_entry", record_calls(key_history.decode_entry, calls := []))
+    with contextlib.closing((history := key_history.KeyHistory())._pool):
+        history.read_new_entries(archive)
+    assert 0 < len(calls) <= 5
+    holders = history.find_holders(hash_public_keys([bytes(32)]))
+    assert holders == sorted((0, compute_agent_id(name)) for name in names)
 
 
 @pytest.mark.parametrize("change", ["agent_id = 7", "name = 'other'", "agent_index = 999"])

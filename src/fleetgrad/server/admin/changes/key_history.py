@@ -9,6 +9,7 @@ import contextlib
 import threading
 import zlib
 from collections.abc import Iterator
+from itertools import chain, repeat
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,10 +17,11 @@ import msgspec
 import numpy as np
 
 from fleetgrad.arrays import IntArray
-from fleetgrad.coordinator.entries import Enrolment, decode_entry
+from fleetgrad.coordinator.entries import Enrolment, Entry, decode_entry
 from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.changes.devices import compute_agent_ids, hash_public_keys, list_name_kinds
 from fleetgrad.server.admin.changes.enrolment_chain import EnrolmentChain
+from fleetgrad.server.enrolment_pool import EnrolmentPool
 from fleetgrad.server.files import write_file_durably
 from fleetgrad.storage.admin_index import AdminRecord
 from fleetgrad.storage.archive import Archive
@@ -29,6 +31,13 @@ _MIN_SAVED_PAIR_COUNT = 1 << 16
 _MAX_MERGED_PAIR_COUNT = 1 << 21
 """It bounds the memory and the time of a merge."""
 _RUN_LENGTH_RATIO = 4
+_UNPOOLED_ENTRY_COUNT = 32
+"""The newest entries, for which a plan should not wait for a child process."""
+_NICENESS = 10
+"""After a restore, the device table's children come first."""
+
+_Pairs = tuple[IntArray, frozenset[bool]]
+"""An enrolment's sorted pairs, and its kinds of devices."""
 
 
 class _Header(msgspec.Struct, frozen=True):
@@ -69,11 +78,19 @@ def _save_run(run: _Run, directory: Path) -> _Run:
     return run
 
 
+def _list_pairs(archive: Archive, entry: Entry) -> _Pairs:
+    body = entry.body
+    assert isinstance(body, Enrolment)
+    names, keys = [d.name for d in body.devices], [d.public_key for d in body.devices]
+    pairs = _sort_pairs(np.array([hash_public_keys(keys), compute_agent_ids(names)]))
+    return pairs, frozenset(list_name_kinds(names))
+
+
 class KeyHistory:
     def __init__(self, directory: Path | None = None) -> None:
         self.chain = EnrolmentChain()
         """It has the pairs of this process's last entries, which are thus not decoded again."""
-        self._directory = directory
+        self._directory, self._pool = directory, EnrolmentPool(_NICENESS)
         self._lock = threading.Lock()
         self._runs: list[_Run] = []
         self._read_index = 0
@@ -126,23 +143,22 @@ class KeyHistory:
         finally:
             self._lock.release()
 
-    def _read_pairs(self, archive: Archive, record: AdminRecord) -> tuple[IntArray, frozenset[bool]]:
+    def _read_pairs(self, archive: Archive, record: AdminRecord) -> _Pairs:
         if summary := self.chain.find_summary(record.entry_hash):
             return summary.key_pairs, summary.device_kinds
-        body = decode_entry(archive.entries.read_admin_entry(record)).body
-        assert isinstance(body, Enrolment)
-        names, keys = [d.name for d in body.devices], [d.public_key for d in body.devices]
-        pairs = _sort_pairs(np.array([hash_public_keys(keys), compute_agent_ids(names)]))
-        return pairs, frozenset(list_name_kinds(names))
+        return _list_pairs(archive, decode_entry(archive.entries.read_admin_entry(record)))
 
     def read_new_entries(self, archive: Archive) -> None:
         with self._hold_lock():
             if self._directory and not (self._runs or self._read_index):
                 self._load_runs(self._directory, archive)
             after_index = max(self._head_index, self._read_index)
-            for record in archive.entries.admin_index.list_records(after_index, archive.state):
+            records = archive.entries.admin_index.list_records(after_index, archive.state)
+            old_count = max(len(records) - _UNPOOLED_ENTRY_COUNT, 0)
+            old_results = self._pool.map_records(_list_pairs, archive, records[:old_count])
+            for record, result in chain(old_results, zip(records[old_count:], repeat(None))):
                 if record.has_body_type((Enrolment,)):
-                    pairs, kinds = self._read_pairs(archive, record)
+                    pairs, kinds = result or self._read_pairs(archive, record)
                     header = _Header(self._head_index, record.entry_index, record.entry_hash, kinds)
                     self._add_run(_Run(header, pairs))
                 self._read_index = record.entry_index
