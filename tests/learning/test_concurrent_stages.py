@@ -58,7 +58,7 @@ def test_step_equals_the_serial_step_of_a_new_learner_on_the_accepted_rows(task,
         for seed, thread_count in enumerate((1, 2, 3, 3, 8)):
             fleet.learner.prepare_rows(fleet.context, batch.base_versions[:1] * (seed % 2))
             with DelayingExecutor(thread_count, seed + 10 * lag) as executor:
-                monkeypatch.setattr(concurrency, "_EXECUTOR", executor)
+                monkeypatch.setattr(concurrency, "_get_executor", lambda _: executor)
                 result = fleet.learner.compute_step(
                     fleet.context, append_oversized_rows(batch, seed, fleet.rng)
                 )

@@ -5,8 +5,9 @@ depends neither on the order of the threads nor on their count (journal/decision
 """
 
 import contextlib
+import threading
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextvars import copy_context
 from functools import cache
 from typing import TypeVar
@@ -19,7 +20,13 @@ from fleetgrad.arrays import MAX_SERIAL_ROW_COUNT, count_threads
 Result = TypeVar("Result")
 
 _THREAD_POOLS = ThreadpoolController().select(user_api="blas")
-_EXECUTOR = ThreadPoolExecutor(5, "stage")
+_MAX_THREAD_COUNT = 2
+"""Besides the caller's. More threads mostly wait for the GIL."""
+
+
+@cache
+def _get_executor(thread_count: int) -> ThreadPoolExecutor:
+    return ThreadPoolExecutor(thread_count, "stage")
 
 
 def _has_blas_threads() -> bool:
@@ -39,5 +46,19 @@ def start_stage(compute: Callable[[], Result], row_count: int) -> Callable[[], R
     """
     if row_count <= MAX_SERIAL_ROW_COUNT or count_threads() == 1 or _has_blas_threads():
         return cache(compute)
+    lock, future = threading.Lock(), Future[Result]()
+
+    def run_once() -> None:
+        if lock.acquire(blocking=False):
+            try:
+                future.set_result(compute())
+            except BaseException as error:
+                future.set_exception(error)
+
+    def get_result() -> Result:
+        run_once()  # the caller does not wait for a thread that is busy with another stage
+        return future.result()
+
     context = copy_context()  # it holds `np.errstate`
-    return _EXECUTOR.submit(lambda: context.run(compute)).result
+    _get_executor(min(count_threads() - 1, _MAX_THREAD_COUNT)).submit(lambda: context.run(run_once))
+    return get_result
