@@ -41,8 +41,8 @@ def limit_blas_threads() -> contextlib.AbstractContextManager[object]:
 def start_stage(compute: Callable[[], Result], row_count: int) -> Callable[[], Result]:
     """Return a function that gives the result of `compute`, which may wait only for earlier stages.
 
-    `compute` runs in the first call of that function if `row_count` is small, or if BLAS has its own threads:
-    `limit_blas_threads` would then change the rounding of the other stages.
+    `compute` runs in the first call of that function unless a thread has started it. None does if
+    `row_count` is small, or if BLAS has threads: `limit_blas_threads` would change other stages' rounding.
     """
     if row_count <= MAX_SERIAL_ROW_COUNT or count_threads() == 1 or _has_blas_threads():
         return cache(compute)

@@ -103,8 +103,8 @@ def aggregate_rows(
         direction = covariance.apply_weights(weights[sample]).shrink_vector(mean)
         return fields | {"majority_direction": direction, "tail_weights": tail_weights}
 
-    get_tail_weights = start_stage(weigh_tails, len(rows))
     get_predictor = start_stage(covariance.get_predictor, len(rows))
+    get_tail_weights = start_stage(weigh_tails, len(rows))
     get_projections = start_stage(lambda: rows @ basis.displacements.T * scales[:, None], len(rows))
     covariance.get_row_axes()
     get_predictor()  # from here on, the stages only read `covariance`
@@ -113,7 +113,7 @@ def aggregate_rows(
         projections[indexes], basis.simulator_rows @ basis.displacements.T
     )
     unexplained_weights, max_fraction = np.ones_like(scales), (basis.adversary_bound + 0.5) / len(rows)
-    for coalition in find_coalitions(covariance, projections[sample], max_fraction, len(rows)):
+    for coalition in find_coalitions(covariance, projections[sample], max_fraction):
         scores = rows @ coalition.test * scales - center @ coalition.test
         scores[sample] = coalition.scores
         is_member = (scores > coalition.threshold) & (scales > 0)

@@ -1,12 +1,10 @@
 """Finds a group of rows that a gap separates from the rest, and lowers its weight."""
 
-from functools import partial
 from typing import NamedTuple
 
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
-from fleetgrad.learning.concurrency import start_stage
 from fleetgrad.learning.defence.covariance import Covariance
 from fleetgrad.order_statistics import compute_quantile
 
@@ -57,19 +55,17 @@ def is_group_explained(group_scores: FloatArray, simulator_scores: FloatArray) -
     return bool(nearest_scores.mean() > _MIN_EXPLAINED_SCORE_RATIO * group_scores.mean())
 
 
-def find_coalitions(
-    covariance: Covariance, start_scores: FloatArray, max_fraction: float, row_count: int
-) -> list[Coalition]:
+def find_coalitions(covariance: Covariance, start_scores: FloatArray, max_fraction: float) -> list[Coalition]:
     """Return for each of several sizes the group with the widest gap, if it exceeds the minimum.
 
     From each start, the top rows are labelled as the group, and a ridge regression of the labels gives the
     next scores. A row's score is its leave-one-out prediction: with fewer rows than columns, the fitted
-    values would separate any set of rows. `row_count` is the round's, for `start_stage`.
+    values would separate any set of rows.
     """
     predictor, starts = covariance.get_predictor(), np.hstack([covariance.get_row_axes(), start_scores])
     largest_fraction = min(max_fraction, 0.5) / 1.4 if len(starts) <= _MAX_SMALL_ROUND_ROW_COUNT else 0
-
-    def find_coalition(fraction: float) -> Coalition | None:
+    coalitions = []
+    for fraction in max(largest_fraction, _USUAL_FRACTION) / 2 ** np.arange(_SEARCH_COUNT):
         scores, boundary = np.hstack([starts, -starts]), int((1 - fraction) * len(starts))
         for _ in range(_ITERATIONS):
             labels = (scores >= np.partition(scores, boundary, axis=0)[boundary]) - np.float32(fraction)
@@ -78,11 +74,7 @@ def find_coalitions(
         best = (edges[1] - edges[0]).argmax()
         lower, upper = edges[:, best].tolist()
         gap_ratio = (upper - lower) / (_MIN_GAP + len(starts) ** -0.5)
-        if not gap_ratio > 1:
-            return None
-        test = covariance.regress_labels(labels[:, best])
-        return Coalition(test, (lower + upper) / 2, scores[:, best], gap_ratio)
-
-    first, *fractions = max(largest_fraction, _USUAL_FRACTION) / 2 ** np.arange(_SEARCH_COUNT)
-    stages = [start_stage(partial(find_coalition, fraction), row_count) for fraction in fractions]
-    return list(filter(None, [find_coalition(first), *(get_coalition() for get_coalition in stages)]))
+        if gap_ratio > 1:
+            test = covariance.regress_labels(labels[:, best])
+            coalitions.append(Coalition(test, (lower + upper) / 2, scores[:, best], gap_ratio))
+    return coalitions
