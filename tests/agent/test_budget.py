@@ -4,6 +4,7 @@ import contextlib
 import errno
 import random
 from itertools import pairwise
+from unittest.mock import Mock
 
 import pytest
 from hypothesis import given, settings
@@ -15,7 +16,7 @@ from fleetgrad.agent.sender import BUDGET_RETRY_SECONDS
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import RefusalReason, Request, Submission
 from tests.agent.harness import HOUR, Controller, World
-from tests.agent.test_lease import FailingStore
+from tests.agent.test_lease import FailingStore, may_act
 
 DISTURBANCES = st.tuples(
     st.sampled_from(["restart", "restart_loop", "outage", "refusals", "policy_lost", "rebinding", "delay"]),
@@ -269,3 +270,32 @@ def test_budget_holds_if_the_session_is_lost_before_each_restart():
         del device.store.texts["session"]
         device.restart_process()
     assert 10_000 < device.compute_max_hourly_bytes() <= 20_000
+
+
+@pytest.mark.parametrize(("byte_budget", "uptime_seconds"), [(20_000, 120), (20_000, 1000), (100_000, 20)])
+@pytest.mark.parametrize("delay_seconds", [0.5, 100])
+def test_budget_holds_if_the_session_is_lost_before_each_reboot(byte_budget, uptime_seconds, delay_seconds):
+    """devices-8 (0.8.0)."""
+    world = World()
+    device = Controller(world, byte_budget=byte_budget, delay_seconds=delay_seconds)
+    for _ in range(10):
+        world.change_blocks(100)
+        world.run_for(uptime_seconds)
+        del device.store.texts["session"]
+        device.start_agent()
+    assert device.compute_max_hourly_bytes() <= byte_budget
+
+
+def test_copy_of_the_meter_needs_few_writes_and_does_not_delay_a_device_whose_download_is_over():
+    world = World()
+    world.change_blocks(200)
+    device = Controller(world)
+    world.run_for(2 * HOUR)
+    device.store.write = write = Mock(wraps=device.store.write)
+    world.run_for(2 * HOUR)
+    names = [call.args[0] for call in write.call_args_list]
+    assert names.count("meter") <= 0.05 * names.count("session")
+    del device.store.texts["session"]
+    device.start_agent()
+    world.run_for(10)
+    assert may_act(device)

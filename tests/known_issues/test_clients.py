@@ -42,18 +42,6 @@ def test_budget_holds_if_a_full_disk_recovers_at_a_reboot():
     assert device.compute_max_hourly_bytes() <= 60_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="devices-8 (0.8.0): no copy outlasts a reboot")
-def test_budget_holds_if_the_session_is_lost_before_each_reboot():
-    world = World()
-    world.change_blocks(100)
-    device = Controller(world, byte_budget=20_000)
-    for _ in range(10):
-        world.run_for(120)
-        del device.store.texts["session"]
-        device.start_agent()
-    assert device.compute_max_hourly_bytes() <= 20_000
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="review-14 (0.8.0): a boot has no credit")
 @pytest.mark.parametrize("byte_budget", [10_000, 300_000])
 def test_device_acts_within_60_seconds_on_a_read_only_disk(byte_budget):

@@ -7,5 +7,6 @@
 - **Cost:** one write to a tmpfs with each save of the session.
 - **Test:** `test_budget_holds_if_the_session_is_lost_before_each_restart` in `tests/agent/test_budget.py`.
 
-**Still open** if the device also reboots, with an expected failure in `tests/known_issues/test_clients.py`. Nothing then records the last hour, so only an hour of silence would keep the budget.
-A second copy on the disk would double the agent's most frequent write.
+**After a reboot** that copy is gone too. A second copy of every session would double the agent's most frequent write, so the file `meter` reserves a tenth of the budget for later traffic.
+It is written at each start, when that margin is used up, and when the meter has fallen by two margins. A device that falls back on it counts the margin as used for 85 minutes.
+The test is `test_budget_holds_if_the_session_is_lost_before_each_reboot`.

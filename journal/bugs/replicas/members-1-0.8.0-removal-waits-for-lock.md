@@ -4,6 +4,6 @@ A model tester found it on one machine. The removal printed nothing for 100 s, d
 
 **Cause.** Both commands hold the cluster directory's lock while they wait.
 
-**Open.** No fix was attempted. The fix to try is to hold it only while they write files and start supervisors.
+**Fix.** They hold it only while they write files and start a supervisor. The removal reads the membership again before it writes.
 
-**Test.** None: it needs a live cluster.
+**Test.** tests/deployment/test_directory_lock.py.

@@ -24,6 +24,7 @@ from fleetgrad.agent.channel import Channel
 from fleetgrad.agent.identity import Identity
 from fleetgrad.agent.lease import Lease
 from fleetgrad.agent.loggers import get_logger
+from fleetgrad.agent.meter_copy import MeterCopy
 from fleetgrad.agent.outbox import Outbox
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
 from fleetgrad.agent.saved_lease import SavedLease
@@ -67,6 +68,7 @@ class Persistence:
         self._boot_store = boot_store
         self._saved_lease = None if boot_store is None else SavedLease(boot_store)
         self._channel = channel
+        self._meter_copy = MeterCopy(store, channel.meter, allowance.byte_budget)
         self._outbox = outbox
         self._sync = sync
         self._stable = stable
@@ -112,13 +114,11 @@ class Persistence:
                 address_list = bytes.fromhex(session.get("address_list", ""))
                 self._channel.set_address_list(shorten_unconfirmed_list(address_list))
         document = self._store.read("policy")
-        # A state directory with neither document is that of a new device.
-        if (
-            document
-            and not session
-            and (channel_copy := self._boot_store and self._boot_store.read("channel"))
-        ):
-            self._channel.restore(channel_copy, now)
+        # A state directory with none of these documents is that of a new device.
+        if not session and ((disk_copy := self._meter_copy.read_channel()) or document):
+            boot_copy = self._boot_store and self._boot_store.read("channel")
+            if channel_copy := boot_copy or disk_copy:
+                self._channel.restore(channel_copy, now)
         if document and document["owner"] == self._owner:
             self._restore_policies(document)
         elif (
@@ -299,6 +299,8 @@ class Persistence:
         if address_list := self._channel.addresses.address_list:
             document["address_list"] = address_list.hex()
         is_saved = self._write_document("session", document)
+        if is_saved:
+            self._meter_copy.save_channel(document["channel"], now)
         if is_saved and self._boot_store is not None:
             with contextlib.suppress(OSError):  # it only replaces a session that is lost within this boot
                 self._boot_store.write("channel", document["channel"])

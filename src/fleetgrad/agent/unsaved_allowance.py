@@ -29,7 +29,7 @@ class UnsavedAllowance:
         """`boot_store` carries the bucket to the next process. No process has used it before `boot_time`."""
         self.is_active = False
         self._meter = meter
-        self._byte_budget = byte_budget
+        self.byte_budget = byte_budget
         self._capacity = min(
             max(_CAPACITY_SHARE * byte_budget, MIN_FETCH_COUNT * fetch_bytes),
             _MAX_CAPACITY_SHARE * byte_budget,
@@ -60,7 +60,7 @@ class UnsavedAllowance:
             meter.get_committed_bytes(now) - meter.reserved_bytes - unsaved_bytes,
             meter.sum_restored_reservations(now - HOUR_SECONDS),
         )
-        self._update_time, self._budget_share = now, max(1 - saved_bytes / self._byte_budget, 0)
+        self._update_time, self._budget_share = now, max(1 - saved_bytes / self.byte_budget, 0)
         self._max_bytes = min(self._max_bytes, meter.process_bytes + self._budget_share * self._capacity)
         return self._max_bytes - meter.process_bytes - meter.reserved_bytes
 

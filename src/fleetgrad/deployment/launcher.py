@@ -193,7 +193,8 @@ def start_cluster(
     With `names`, only those are started and awaited, and they keep running: the cluster expects them.
     A copy of a cluster has the same ports and certificates, so an answer alone does not identify a replica.
     """
-    with lock_directory(layout.directory):
+    with contextlib.ExitStack() as lock:
+        lock.enter_context(lock_directory(layout.directory))
         paths = [path for name, path in list_config_paths(layout).items() if name in names or not names]
         configs = {path: load_replica_config(path) for path in paths}
         stopped_paths = [path for path, config in configs.items() if not _is_running(layout, path, config)]
@@ -201,6 +202,8 @@ def start_cluster(
             if _is_port_in_use(configs[path]):
                 raise _create_port_error(configs[path])
         supervisors = {path: start_supervisor(path) for path in stopped_paths}
+        if names:  # they may be ready only after another command has removed a lost replica
+            lock.close()
         try:
             reports = asyncio.run(wait_until_ready(list(configs.values()), supervisors, timeout_seconds))
             for path, supervisor in supervisors.items():

@@ -162,6 +162,7 @@ def remove_replicas(layout: ClusterLayout, names: list[str], timeout_seconds: fl
         if is_cluster_directory:
             _load_template(layout)
         AdminClient(layout.directory).send_request(api.ChangeMembership(removed_names=names), Membership)
-        membership = wait_for_phase(layout, names, ReplicaPhase.REMOVED, timeout_seconds)
-        if is_cluster_directory:
-            _write_directory(layout, membership)
+    wait_for_phase(layout, names, ReplicaPhase.REMOVED, timeout_seconds)
+    if is_cluster_directory:
+        with lock_directory(layout.directory):
+            _write_directory(layout, fetch_membership(layout))
