@@ -1,5 +1,7 @@
 """A column that switches events off is applied or refused."""
 
+from datetime import date
+
 import pytest
 from hypothesis import HealthCheck, given, settings
 from hypothesis import strategies as st
@@ -170,3 +172,41 @@ def test_one_event_may_have_several_rows(tmp_path):
     rows = ("1", 7, 8), ("1", 17, 18)
     assert read_revisions(tmp_path, header, *rows, ignored_columns=("event_id",)) == [7, 17]
     assert read_revisions(tmp_path, "program_id,start,end", *rows) == [7, 17]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_hours"),
+    [
+        ("date,hour_ending\n2026-07-13,19\n2026-07-14,19\n", [18, 42]),
+        ("Delivery Date;Hour Ending\n2026-07-13;24:00\n2026-07-14;01:00\n", [23, 24]),
+        ("date,hour_ending,is_event\n2026-07-13,1,0\n2026-07-13,2,1\n2026-07-13,3,0\n", [1]),
+    ],
+)
+def test_events_may_be_listed_by_hour_ending(tmp_path, text, expected_hours):
+    """user-15 (0.8.0)."""
+    assert InputFiles(tmp_path).read_event_hours(text) == expected_hours
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_message"),
+    [
+        ("date,hour_ending\n2026-07-13,0\n", "from 1 to 24"),
+        ("date,hour_ending\n2026-07-13,18:30\n", "from 1 to 24"),
+        ("date,hour_ending\n2026-07-13,7:00 PM\n", "from 1 to 24"),
+        ("date,hour_ending,duration\n2026-07-13,19,3\n", "unread columns"),
+        (
+            "date,hour_ending,id\n" + "".join(f"2026-07-13,{h},{h // 19}7\n" for h in range(1, 25)),
+            "unread columns",
+        ),
+        ("date,end\n2026-07-13,19:00\n", "no header with the columns start, end"),
+    ],
+)
+def test_end_without_a_start_must_be_a_whole_hour_ending(tmp_path, text, expected_message):
+    with pytest.raises(InputError, match=expected_message):
+        InputFiles(tmp_path).read_event_hours(text)
+
+
+def test_hour_ending_that_the_clocks_repeat_is_refused(tmp_path):
+    files = InputFiles(tmp_path, first_day=date(2026, 11, 1))
+    with pytest.raises(InputError, match="occurs twice"):
+        files.read_event_hours("date,hour_ending\n2026-11-01,2\n")

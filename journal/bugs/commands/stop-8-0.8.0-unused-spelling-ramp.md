@@ -7,5 +7,6 @@ A model tester typed `feeder0` for `Feeder0`, and so on. The 17th ramp was refus
 **Fix.** After the search, the command ends the ramp of a spelling that no device has. Searching first would have delayed the stop.
 
 **Cost.** One more entry. It is a partial fix: the unused spelling needs a ramp until then, so 31 fit, and its share still counts towards the limit of 64 above 0.
+No command removes one label's share. Such an entry would also let a device escape that is enrolled with the unused spelling after the search, so the limit of 64 stays affected.
 
 **Test.** tests/server/test_selections.py::test_spelling_that_no_device_has_leaves_no_ramp

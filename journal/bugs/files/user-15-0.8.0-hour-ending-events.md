@@ -4,4 +4,6 @@ A model tester found it with a file of `date,hour_ending`.
 
 **Cause.** Events need a `start`. The tariffs' rule, which takes the duration from the usual distance of two ends, would make daily events last 24 hours, so events need a rule of their own.
 
-**Open.** No fix was attempted. Its expected failure is in tests/known_issues/test_input_files.py.
+**Fix.** A file with `date` and `hour_ending`, and no start, lists single hours from 1 to 24. Any other end still needs a start.
+
+**Test.** tests/envs/test_event_rows.py::test_events_may_be_listed_by_hour_ending, and the refusals after it.

@@ -1,9 +1,11 @@
 """Which rows of an events file are events. Invariant: a flag, status or revision is applied or refused."""
 
+import contextlib
 import logging
 import re
 from collections import defaultdict
 from collections.abc import Iterator
+from dataclasses import replace
 from itertools import pairwise, product
 from pathlib import Path
 
@@ -41,6 +43,9 @@ _SCHEMA = Schema(
     "environment.calendar.events_format",
     has_direction=False,
     stored_names=TARGET_COLUMN.pattern,
+)
+_HOUR_ENDING_SCHEMA = replace(
+    _SCHEMA, patterns={**_SCHEMA.patterns, "end": "hour_?ending"}, required_roles=(("date",), ("end",))
 )
 _CANCELLED_STATUS = re.compile(f"(?i)cancell?ed|withdrawn|inactive|disabled|deleted|(?-i:none|NONE)|{FALSE}")
 """OpenADR's `none` is no event, but Python writes `None` for a missing value."""
@@ -158,9 +163,36 @@ def refuse_revisions(
                 raise _create_revision_error(table, id_name, second, first)
 
 
+def _add_hour_starts(table: Table, roles: Roles) -> tuple[Table, Roles]:
+    """Each row is the one hour before its end."""
+    hours = []
+    for index, text in enumerate(table.columns[roles["end"]]):
+        if not ((match := re.fullmatch("([0-9]{1,2})(:00)?", text)) and 1 <= int(match[1]) <= 24):
+            problem = "expected a whole hour from 1 to 24, or a `start` column"
+            raise table.create_error(index, roles["end"], problem)
+        hours.append(int(match[1]))
+    name = f"{roles['end']} - 1"
+    times = {name: [f"{hour - 1}:00" for hour in hours], roles["end"]: [f"{hour}:00" for hour in hours]}
+    return replace(table, columns=table.columns | times, headers=table.headers | {name: "start"}), roles | {
+        "start": name
+    }
+
+
+def _read_table(path: Path, file_format: FileFormat) -> tuple[Table, Roles]:
+    try:
+        return _SCHEMA.read_rows(path, file_format)
+    except InputError:
+        roles: Roles = {}
+        with contextlib.suppress(InputError):
+            table, roles = _HOUR_ENDING_SCHEMA.read_rows(path, file_format)
+        if "start" in roles or not re.match("hour_?ending", roles.get("end", "")):
+            raise
+    return _add_hour_starts(table, roles)
+
+
 def read_event_rows(path: Path, file_format: FileFormat) -> tuple[Table, Roles, int]:
     """Return (the rows that no flag or status switches off, the roles, the count of the other rows)."""
-    table, roles = _SCHEMA.read_rows(path, file_format)
+    table, roles = _read_table(path, file_format)
     cancelled_indexes = _find_cancelled_rows(table, roles, file_format)
     names = [name for role, name in roles.items() if role in TIME_PATTERNS]
     names += [name for name in table.columns if name.endswith("id") or TARGET_COLUMN.fullmatch(name)]
