@@ -378,13 +378,16 @@ class AdminService:
         await self._pacer.wait_for_archives(index, max_lag_seconds, lambda: self._appender.has_failed)
         await self._wait_for_due_round(request)
         if await self._pacer.has_contender(index):
-            await self._appender.wait_for_appends()
-            await self._pacer.yield_index(self._get_chain_index() + 1)
+            if await self._appender.wait_for_appends():  # otherwise the lost index may be this writer's
+                await self._pacer.yield_index(index + 1)
+            self._pacer.end_run()
+            await self._wait_for_index(await self._log.read_head())
 
     async def _start_enrolment(
         self, request: api.EnrolDevices, plan: WritePlan
     ) -> tuple[WritePlan, asyncio.Future[bool] | None]:
         """Return the plan at its final index, and its append if it needs one."""
+        is_replanned = False
         while plan.enrolment:
             await self._wait_for_enrolment_turn(request)
             async with self._append_lock:
@@ -396,8 +399,11 @@ class AdminService:
                         self._pacer.record_append(index := entry.state.head_index)
                         result = replace(plan.result, head_index=index, version=parent.version, unix_time=now)
                         return replace(plan, result=result), self._appender.start_append(parent, entry)
-            await self._appender.wait_for_appends()
-            await self._synchronize_archive()
+            if is_replanned or self._appender.has_failed:  # otherwise an archived entry may be the only cause
+                if not await self._appender.wait_for_appends():
+                    self._pacer.end_run()
+                await self._synchronize_archive()
+            is_replanned = True
             plan = await self._readers.writes.run_query(
                 plan_write, request, plan, self._key_history, CALLER.get()
             )

@@ -66,8 +66,11 @@ class BulkWritePacer:
         self._peer_requests: dict[str, asyncio.Task[ArchiveStatus | None]] = {}
 
     def record_append(self, index: int) -> None:
-        is_consecutive = self._run_indexes.start < index <= self._run_indexes.stop
+        is_consecutive = index == self._run_indexes.stop
         self._run_indexes = range(self._run_indexes.start if is_consecutive else index, index + 1)
+
+    def end_run(self) -> None:
+        self._run_indexes = range(0)
 
     async def has_contender(self, head_index: int) -> bool:
         """Return whether another writer has lost to the run, which still includes `head_index`."""
@@ -79,7 +82,7 @@ class BulkWritePacer:
         deadline = time.monotonic() + YIELD_TIMEOUT_SECONDS
         while await self._log.read_head() < index and time.monotonic() < deadline:
             await asyncio.sleep(2 * POLL_SECONDS)
-        self._run_indexes = range(0)
+        self.end_run()
 
     def _poll_peers(self, now: float) -> None:
         """Keep one request open to each peer, so that none waits for an unreachable one."""

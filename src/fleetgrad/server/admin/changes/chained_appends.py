@@ -41,7 +41,9 @@ class ChainAppender:
         append.add_done_callback(self._record_outcome)
         return asyncio.shield(append)
 
-    async def wait_for_appends(self) -> None:
+    async def wait_for_appends(self) -> bool:
+        """Return whether every append since the last call is committed."""
         while self._appends:
             await asyncio.wait(self._appends)
-        self.has_failed = False
+        has_failed, self.has_failed = self.has_failed, False
+        return not has_failed
