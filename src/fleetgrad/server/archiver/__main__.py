@@ -34,6 +34,7 @@ from fleetgrad.server.runtime import configure_logging, create_argument_parser
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage, get_damage_report_path
 from fleetgrad.storage.archive_schema import lacks_checksums
+from fleetgrad.storage.cancellation import QueryCancelledError
 
 _LARGE_ARCHIVE_DELAY_SECONDS = 30.0
 _VERIFICATION_INTERVAL_SECONDS = 86_400.0
@@ -97,8 +98,8 @@ async def _verify_periodically(
         try:
             await asyncio.to_thread(verify_archive, path, True, None if is_reported else blocks_copy)
             due_time = time.monotonic() + _VERIFICATION_INTERVAL_SECONDS
-        except sqlite3.OperationalError as error:
-            if error.sqlite_errorcode != sqlite3.SQLITE_INTERRUPT:
+        except (sqlite3.OperationalError, QueryCancelledError) as error:
+            if isinstance(error, sqlite3.Error) and error.sqlite_errorcode != sqlite3.SQLITE_INTERRUPT:
                 raise
             due_time = time.monotonic() + _LARGE_ARCHIVE_DELAY_SECONDS
 

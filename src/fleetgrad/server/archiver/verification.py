@@ -12,6 +12,7 @@ from fleetgrad.server.archiver.derived_tables import find_any_mismatch, verify_r
 from fleetgrad.server.files import sync_path
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
+from fleetgrad.storage.cancellation import CANCELLATION
 
 _LARGE_ARCHIVE_BYTES = 30_000_000
 _INSTRUCTIONS_PER_CANCELLATION_CHECK = 10_000
@@ -46,10 +47,16 @@ def verify_archive(path: Path, is_complete: bool = True, is_cancelled: threading
     Args:
         is_complete: Check the file's structure, the hash chain and all derived tables, which finds whatever
             a read can find. If False, check only what the next commits depend on.
-        is_cancelled: Ends the check with `sqlite3.OperationalError`.
+        is_cancelled: Ends the check with `sqlite3.OperationalError` in a long statement, and with
+            `QueryCancelledError` between short ones.
     """
-    with detect_damage(), contextlib.closing(Archive(path, read_only=True)) as archive:
+    with (
+        detect_damage(),
+        contextlib.closing(Archive(path, read_only=True)) as archive,
+        contextlib.ExitStack() as stack,
+    ):
         if is_cancelled:
+            stack.callback(CANCELLATION.reset, CANCELLATION.set(is_cancelled))
             archive.connection.set_progress_handler(is_cancelled.is_set, _INSTRUCTIONS_PER_CANCELLATION_CHECK)
         archive.connection.execute("BEGIN")
         archive.refresh_state()
