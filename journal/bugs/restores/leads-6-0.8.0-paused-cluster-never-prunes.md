@@ -5,5 +5,6 @@ A model tester found it. With `retention_days = 0`, `first_index` was still 1 af
 **Cause.** `find_expired_partitions` keeps every partition whose version is not stale.
 
 **Open.** No fix was attempted. The fix to try is to apply that condition only to partitions with decisions. Pruning removes only a prefix, so a pause after recent decisions also needs those pinned.
+That condition alone would pass the test, but not the script, which trains two versions first. A fleet also keeps submitting during a pause, and the base versions of those decisions are not stale either.
 
 **Test.** An expected failure in tests/known_issues/test_storage.py.
