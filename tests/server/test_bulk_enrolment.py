@@ -10,10 +10,16 @@ import pytest
 from fleetgrad.coordinator.entries import Device, Enrolment
 from fleetgrad.deployment import enrolment
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.protocol.envelope import compute_agent_id, hash_device_names
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.changes import key_history
-from fleetgrad.server.admin.changes.devices import create_batch, hash_public_keys, index_devices
+from fleetgrad.server.admin.changes.devices import (
+    create_batch,
+    hash_public_keys,
+    index_devices,
+    is_simulated_name,
+    list_name_kinds,
+)
 from fleetgrad.server.admin.changes.key_history import KeyHistory
 from fleetgrad.server.admin.client import device_spool
 from fleetgrad.server.admin.client.device_spool import DeviceSpool
@@ -72,6 +78,22 @@ def test_batch_and_spool_apply_the_rules_for_single_devices(monkeypatch, create_
     expected = get_outcome(lambda d: index_devices(d).values(), devices)
     assert get_outcome(lambda d: create_batch(d).devices, devices) == expected
     assert get_outcome(spool_devices, devices) == expected
+
+
+@pytest.mark.parametrize(
+    "names",
+    [
+        [],
+        ["é", "a" * 300],
+        ["simulated-0", "simulated-12"],
+        ["simulated-1", "simulated-01"],
+        ["simulated-1\nsimulated-2"],
+    ],
+)
+def test_columns_of_names_give_the_results_of_single_names(names):
+    assert hash_device_names(names).tolist() == list(map(compute_agent_id, names))
+    kinds = {kind: is_simulated_name(names[index]) for kind, index in list_name_kinds(names).items()}
+    assert kinds == {kind: kind for kind in map(is_simulated_name, names)}
 
 
 def test_file_of_several_parts_is_enrolled_in_agent_id_order(cluster, tmp_path):

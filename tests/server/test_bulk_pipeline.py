@@ -29,6 +29,7 @@ from fleetgrad.server.admin.changes.bulk_pacing import BulkWritePacer
 from fleetgrad.server.admin.changes.key_history import KeyHistory
 from fleetgrad.server.admin.changes.writes import plan_write
 from fleetgrad.server.admin.client import enrolment
+from fleetgrad.server.admin.client import pipeline as client_pipeline
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.storage.commit_log import ChainLink, CommitLog, NoQuorumError
 from tests.cluster.harness import wait_until
@@ -311,3 +312,13 @@ def test_writer_waits_for_a_slow_archive_but_not_for_a_stalled_or_rejoining_one(
         assert await is_waiting(pacer)
 
     asyncio.run(run_waits())
+
+
+@pytest.mark.parametrize(("max_call_seconds", "expected_count"), [(600, 6), (0, 2)])
+def test_slow_calls_lower_the_concurrency(monkeypatch, max_call_seconds, expected_count):
+    monkeypatch.setattr(client_pipeline, "MAX_CALL_SECONDS", max_call_seconds)
+    results, pending_counts = [], []
+    items = (pending_counts.append(index + 1 - len(results)) or index for index in range(40))
+    for result in client_pipeline.map_concurrently(str, items, 6):
+        results.append(result)
+    assert (results, max(pending_counts)) == (list(map(str, range(40))), expected_count)

@@ -109,6 +109,20 @@ def test_mass_revocation_begins_before_its_search_ends(cluster, monkeypatch):
     assert requests[:4] == [api.SelectIndexes, api.GetHeadIndex, api.RevokeIndexes, api.SelectIndexes]
 
 
+def test_revocation_bounds_the_rewritten_pages_and_counts_each_device_once(cluster, monkeypatch):
+    monkeypatch.setattr(selection, "MAX_REVOKED_BLOCK_COUNT", 2)
+    enrol_devices(cluster, {f"d{i}": "south" if i % 20 else "north" for i in range(1, 301)})
+    cluster.run_command("agents", "revoke", "d40", "d41")
+    head_index = cluster.archive.head_index
+    report = cluster.run_command("agents", "revoke", "--label", "site=north")
+    assert report == {"revoked_count": 14, "already_revoked_count": 1}
+    entries = cluster.archive.iterate_entries(head_index + 1, cluster.archive.head_index)
+    assert {len({index // 32 for index in entry.body.agent_indexes}) for entry in entries} == {2}
+    assert cluster.archive.find_revoked(range(1, 301)) == {41, *range(20, 301, 20)}
+    with pytest.raises(InputError, match="agent_index=301 is not enrolled"):
+        cluster.answer_request(api.RevokeIndexes(api.WriteId(bytes(16), head_index), [1, 301], "", False))
+
+
 def test_revocation_fails_if_a_damaged_row_may_have_the_label(cluster):
     enrol_devices(cluster, dict.fromkeys("abc", "north"))
     cluster.archive.connection.execute(
