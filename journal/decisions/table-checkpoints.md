@@ -38,4 +38,4 @@ One run each, on three shared cores. The first three rows have real enrolments, 
 | The same in one thread, beside other load | | 6.5; 1.7 |
 | Opening that table | | 1.5 |
 
-The process had 1.7 GB. A rebuild of the 1,000,000 devices with both ramps took 10.1 s, so the ramps no longer add to it. The table applies no entry during a checkpoint.
+The process had 1.7 GB. A rebuild of the 1,000,000 devices with both ramps took 10.1 s, so the ramps no longer add to it. The table applied no entry during a checkpoint, until [a later change](table-rebuild.md).
