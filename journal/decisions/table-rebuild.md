@@ -14,7 +14,7 @@ Before, it took 8.5 µs a device at 1,000,000 devices, and 11 µs at 10,000,000,
 
 | Change | Gain |
 |---|---|
-| One lookup for an entry's first device, and a range read that must give all of its names. Other entries take the lookups | 8.5 to 3.3 µs a device, with the maxima below |
+| One lookup for an entry's first device, and a range read that must give all of its names. Other entries take the lookups | 8.5 to 3.3 µs a device |
 | Copying one keyed hash for each threshold | 1.13 to 0.59 µs |
 | Hashing each distinct label set once | Not measured by itself |
 | Child processes on half of the cores, which read the entries themselves | The admin process needs 0.3 to 0.4 µs a device, so a stop does not wait for the GIL |
@@ -71,7 +71,7 @@ The longest interval between reads is now 1.35 s, which a ring covers up to 190,
 | `rollout show` directly after a `rollout set` | 2.2 to 3.1 |
 | `agents suspects`, without submissions; `agents list --label`; a scrape | 0.7; 0.5; 0.15 |
 
-An earlier run, before the changes to the searches and the scrapes' background count, lost a quarter or more of its CPU to the host. It took 18 s after the crash, and 119 s without tables.
+An earlier run, before the changes to the searches and the scrapes' background count, was on a busier machine. It took 18 s after the crash, and 119 s without tables.
 
 ## What stands in the way
 
