@@ -4,6 +4,7 @@ import contextlib
 import multiprocessing
 from unittest import mock
 
+import numpy as np
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -35,6 +36,10 @@ bodies = st.one_of(
 )
 
 
+def hash_first_letters(names):
+    return np.array([ord(name[0]) for name in names], np.int64)
+
+
 def read_tables(archive):
     tables = ("agents", "agent_checksums", "revocations")
     rows = [archive.connection.execute(f"SELECT * FROM {table}").fetchall() for table in tables]
@@ -58,7 +63,7 @@ def test_tables_equal_those_of_applying_each_entry(log_bodies, batch_bytes, has_
     with contextlib.ExitStack() as stack:
         stack.enter_context(mock.patch.object(agent_bulk_load, "_BATCH_BYTES", batch_bytes))
         for module in (agent_bulk_load, agent_store) if has_collisions else ():
-            stack.enter_context(mock.patch.object(module, "compute_agent_id", lambda name: ord(name[0])))
+            stack.enter_context(mock.patch.object(module, "hash_device_names", hash_first_letters))
         expected, actual = create_archives(log_bodies)
         load_agents(actual)
     assert read_tables(actual) == read_tables(expected)

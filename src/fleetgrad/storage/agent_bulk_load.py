@@ -26,7 +26,7 @@ import numpy.typing as npt
 from fleetgrad.arrays import IntArray, count_threads
 from fleetgrad.coordinator.entries import Device, Enrolment, Revocation, decode_entry
 from fleetgrad.errors import FleetgradError
-from fleetgrad.protocol.envelope import compute_agent_id
+from fleetgrad.protocol.envelope import hash_device_names
 from fleetgrad.storage.admin_index import AdminRecord
 from fleetgrad.storage.agent_store import AgentStore
 from fleetgrad.storage.archive import Archive
@@ -48,10 +48,7 @@ def _decode_devices(entries: list[bytes]) -> list[Device]:
 
 
 def _compute_agent_ids(entries: list[bytes]) -> list[IntArray]:
-    return [
-        np.fromiter((compute_agent_id(device.name) for device in _decode_devices([data])), np.int64)
-        for data in entries
-    ]
+    return [hash_device_names([device.name for device in _decode_devices([data])]) for data in entries]
 
 
 def _drop_indexes(connection: sqlite3.Connection) -> None:
