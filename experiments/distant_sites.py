@@ -1,6 +1,7 @@
 """`bench round` with delays between the replicas, and the phases of its last rounds. Needs /dev/net/tun."""
 
 import argparse
+import asyncio
 import fcntl
 import json
 import multiprocessing
@@ -20,6 +21,8 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.testbed.namespaces import enter_sandbox
+from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.connections import create_etcd_client, create_session
 from tests.faults.live.sandbox import Sandbox
 
 ROUND_TRIP_SECONDS = {"ab": 0.030, "bc": 0.055, "ac": 0.080}
@@ -58,12 +61,21 @@ def delay_links(sandbox: Sandbox, sites: dict[str, str]) -> None:
     context.Process(target=relay_packets, args=(descriptor, delay_seconds), daemon=True).start()
 
 
+async def lead_from_first_replica(configs: list[ReplicaConfig]) -> None:
+    async with create_session(configs[0]) as session:
+        members = [create_etcd_client(config.address, session) for config in configs]
+        statuses = [await member.get_status() for member in members]
+        for member, status in zip(members[1:], statuses[1:], strict=True):
+            if status.leader == status.header.member_id:
+                await member.transfer_leadership(statuses[0].header.member_id)
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--sites", default="abc", help="one letter for each replica, such as aabbc")
+    parser.add_argument("--sites", default="abc", help="a letter for each replica; the first leads etcd")
     parser.add_argument("--submissions", type=int, default=3000)
-    parser.add_argument("--round-seconds", type=float, default=5.0)
-    parser.add_argument("--rounds", type=int, default=24, help="the leaders need 10 rounds and 45 s to move")
+    parser.add_argument("--round-seconds", type=float, default=10.0)
+    parser.add_argument("--rounds", type=int, default=14, help="the leaders need 10 rounds and 45 s to move")
     parser.add_argument("--reported-rounds", type=int, default=8)
     parser.add_argument("--log-directory", help="an empty directory that keeps the replicas' logs")
     arguments = parser.parse_args()
@@ -80,6 +92,11 @@ def main() -> None:
             prefixes = {name: sandbox.build_command_prefix(name) for name in sites}
             keywords |= {"hosts": list(sandbox.hosts.values()), "command_prefixes": prefixes}
             super().__init__(*positional, **keywords)
+
+        def __enter__(self) -> Any:
+            super().__enter__()
+            asyncio.run(lead_from_first_replica(list(self.configs.values())))
+            return self
 
         def __exit__(self, *exception: object) -> None:
             for name, path in self.config_paths.items():

@@ -43,3 +43,30 @@ Steps of up to 256 rows are bit-identical to those before: 75 steps of three tas
 Above 1,024 rows, the voters and the calibration's sample are other draws from the same distribution. The four recorded rounds kept their mean weight and step size to five digits.
 
 SciPy's `lu_solve` shifts its pivot array in place while it has released the GIL, so each call gets a copy. A limit on BLAS threads applies to the whole process, so stages run serially if BLAS has threads.
+
+## Measured
+
+Three alternating runs against commit 1d13ec07 on an idle 32-core AMD EPYC, with the measurements of one run side by side on separate cores.
+
+| | Before | After |
+|---|---|---|
+| `compute_round` on the recorded rounds, median ms; 1 core, so without the threads | 116; 122; 113 | 98; 101; 99 |
+| 2 cores | 130; 147; 112 | 87; 90; 87 |
+| 7 cores | 149; 143; 125 | 99; 94; 97 |
+| `bench round --rounds 8 --round-seconds 3`: median time to the entry, s | 0.140; 0.166; 0.125 | 0.108; 0.117; 0.106 |
+| Its p99 | 0.34; 0.35; 0.26 | 0.28; 0.26; 0.30 |
+| Its p99 with `--agents-per-generator 750` | 0.28; 0.28; 0.23 | 0.21; 0.26; 0.21 |
+| Its p99 with `--submissions 250` | 0.132; 0.142; 0.115 | 0.112; 0.125; 0.126 |
+
+An earlier series, with five threads for the stages and a host that withheld CPU time, had a p99 of 0.41, 0.39 and 0.31 s before, and 0.29, 0.28 and 0.45 s after.
+
+**Wrong guess:** that the gain would grow with the cores. Alternating within one process on five busy cores, 0, 1, 2, 3 and 5 further threads took 143, 103, 102, 100 and 101 ms.
+Most stages are many short NumPy calls, and the eigenvectors hold the GIL. So there are at most two threads, and a caller runs a stage that none has started. Running the three coalition searches as stages was dropped with that.
+
+## The goal of 0.15 s is missed
+
+In the median round of those runs, the entry is computed after 108 ms, a gateway has applied it after 132, and the last acknowledgement leaves after 177. The p99 is that of the slowest round, and one generator opens all 3,000 acknowledgements.
+
+- **The step is a chain:** sample, eigenvectors, coalitions, shrunk mean, replay, rounding, divergence. No link takes more than a fifth of it, and each needs the previous one. A shorter chain needs another algorithm, or native code that releases the GIL.
+- **An acknowledgement takes 35 µs of a worker,** spread over the decision's lookup, the agent's next slots, the encoding and the cipher, none above a third. The benchmark has 1,000 for each worker, and the full size 120. Nothing was changed there.
+- **The archive and the gateways' poll add 13 ms.** A notification instead of the poll could save about 5.
