@@ -4,12 +4,13 @@ Packets between replicas are routed into a TUN device, and written back to it af
 """
 
 import contextlib
+import heapq
 import multiprocessing
 import os
-import sched
 import select
 import socket
 import subprocess
+import time
 from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import NoReturn
@@ -22,12 +23,17 @@ _MAX_PACKET_BYTES = 65_536
 
 def _relay_packets(descriptor: int, delays: dict[bytes, float]) -> NoReturn:
     """`delays` has the seconds for each concatenation of a source and a destination address."""
-    scheduler = sched.scheduler()
+    os.set_blocking(descriptor, False)
+    packets: list[tuple[float, bytes]] = []  # `sched` sleeps after each event, which limits its rate
     while True:
-        if select.select([descriptor], [], [], scheduler.run(blocking=False))[0]:
-            packet = os.read(descriptor, _MAX_PACKET_BYTES)
-            if (seconds := delays.get(packet[12:20])) is not None:
-                scheduler.enter(seconds, 0, os.write, (descriptor, packet))
+        select.select([descriptor], [], [], max(packets[0][0] - time.monotonic(), 0) if packets else None)
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                packet = os.read(descriptor, _MAX_PACKET_BYTES)
+                if (seconds := delays.get(packet[12:20])) is not None:
+                    heapq.heappush(packets, (time.monotonic() + seconds, packet))
+        while packets and packets[0][0] <= time.monotonic():
+            os.write(descriptor, heapq.heappop(packets)[1])
 
 
 @contextlib.contextmanager
