@@ -10,7 +10,7 @@ that were 22% busy, the median fetch took 0.063 s and the p99 0.119 s, against a
 | Option | Why not, or why |
 |---|---|
 | A linearizable read instead of a write | etcd can answer it with stale data after a pause ([commit-log.md](commit-log.md)) |
-| One confirmation for all workers of a replica | Divides the writes by their number, but needs a channel between the workers. Not built |
+| One confirmation for all workers of a replica | Divides the writes by their number, but needs a channel between the workers. [Built later](shared-confirmations.md) |
 | A shorter interval | Chosen: 0.06 s, which leaves 0.04 s for the confirmation, the batch and the network |
 
 ## Result

@@ -35,14 +35,32 @@ Stops and leases are decided at step 6, with the same code as before.
 
 | Check | Result |
 |---|---|
-| `test_model_schedules.py`: the real ticket classes under lost, late and repeated messages, restarts and every other fault of the model | No violation in 340 schedules |
+| `test_model_schedules.py`: the real ticket classes under lost, late and repeated messages, restarts and every other fault of the model | No violation |
 | The same with a result that covers later tickets, or with one ID for all runs | The checker reports `latest_version` for both. With random delays alone it rarely did, so the model also delivers old results just after a request |
 | `test_confirmer.py`: real socket pairs, a paused proposer, restarts, and an entry before each call | Passes |
-| `test_live_faults.py`: two workers, with and without 40 ms between replicas. SIGSTOP of each process, of the proposer between its transaction and its results, partitions, and SIGKILL of the proposer | LIVE |
+| `test_live_faults.py`: two workers, with and without 40 ms between replicas. SIGSTOP of each process, of the proposer between its transaction and its results, partitions, and SIGKILL of the proposer | No violation in seven runs of 12 faults |
 
 ## Result
 
-RESULT
+`python -m experiments.gateway_steady_load 600 6 --sites abc --workers 3`, on four cores of a machine with a load near 90, with the disks in memory. Three replicas have the same
+round trips to a majority as the five of the full size. The variants alternated, and each cell has one figure for each run. The latencies are those of polls, which wait as fetches do.
+
+| | Before | Sharing and overlap, always every 60 ms | With the shorter intervals (chosen) |
+|---|---|---|---|
+| Median, ms | 97; 95; 102 | 96; 100 | 88; 88; 96 |
+| p99, ms | 185; 183; 190 | 151; 155 | 113; 115; 330 |
+| p99 at site c, ms | 200; 210; 198 | 153; 158 | 115; 130; 362 |
+| Cores of a replica's gateways | 0.23; 0.16; 0.26 | 0.16; 0.22 | 0.28; 0.26; 0.35 |
+| Of its etcd | 0.18; 0.13; 0.18 | 0.10; 0.13 | 0.15; 0.14; 0.17 |
+
+The run with 330 ms was slow at all three sites, and its cause was not isolated. The machine's other load changes the CPU times by as much as the variants do.
+**The two goals conflict.** The shorter intervals take 40 ms off the p99, and cost more CPU time than sharing saves: about 17% over the old total, in the mean. They were chosen because
+devices wait for the p99, and the replicas are half idle. `_INTERVAL_DIVISORS = {}` gives the middle column.
+
+Three replicas with one worker each, at 10 requests a second and one site, got no slower: a median of 16, 9 and 9 ms against 22, 31 and 12, and 0.16 to 0.18 cores against 0.17 to 0.19.
+
+**A failed measurement.** Three pairs of runs with 25 workers had medians of up to 0.9 s with either version. The relay between the sites used `sched`, which sleeps after each event,
+and packets queued in it. The relay was then rewritten, and that size was not run again with it.
 
 ## Options that were not taken
 
@@ -60,4 +78,8 @@ proposes went from 149 to 118 µs a request, and from 169 to 135. The proposer s
 
 ## What stands in the way
 
-OBSTACLES
+| Goal | Obstacle | Measurement |
+|---|---|---|
+| 0.6 cores: **missed** | Each of five workers pays a batch's fixed cost, for about 54 requests | A batch takes 4.7 ms, of which 11% is in the kernel and 2% in the native library. The interpreter and NumPy have 68%, and no function of the gateway has over 6% by itself. It is several times the cost in a burst, probably because the caches are cold after each sleep |
+| | Fewer workers at a steady load would divide it | In the runs with 25 workers, a replica's gateways took 0.44 to 0.50 cores, and 0.22 to 0.25 with two workers for the same load. But storms decide the worker count. Steering datagrams to fewer workers with BPF would move sessions, and let one paused worker silence its replica. Not built |
+| 110 ms: **narrowly missed** | A proposal from site c takes 85 ms, and the interval 20 | 115 to 130 ms there, without a disk's syncs. With etcd's leader at site a, the proposal alone would take 110 ms |
