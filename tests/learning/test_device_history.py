@@ -124,7 +124,7 @@ def measure_group_weights(group_count, other_mean, is_persistent=True, extra_sup
         scales, agent_indexes = compute_unit_scales(rows), indexes if is_persistent else rng.permutation(120)
         unit_rows, devices = rows * scales[:, None], history.get_averages(agent_indexes)
         covariance, displacement = Covariance(unit_rows - unit_rows.mean(axis=0)), rng.standard_normal(40)
-        loadings = update_loadings(rows, scales, indexes, covariance, displacement, devices)
+        loadings = update_loadings(rows, scales, indexes, covariance, unit_rows @ displacement, devices)
         devices = devices._replace(loadings=loadings)
         history = commit_round(history, agent_indexes, devices)
     devices.dissents[:group_count, 1] = -extra_support

@@ -35,6 +35,7 @@ from fleetgrad.learning.defence.majority import (
     MajorityState,
     average_dissents,
     compute_dissents,
+    compute_support_ratio,
     encode_majority_state,
     is_simulator_supported,
     predict_medians,
@@ -74,6 +75,7 @@ class _Vote(NamedTuple):
     dissents: FloatArray
     member_deviations: FloatArray
     lag_offsets: FloatArray
+    support_ratio: float
 
 
 class NaturalGradientLearner:
@@ -187,7 +189,10 @@ class NaturalGradientLearner:
             lag_effect = reference.estimate_lag_effect(_find_median_version(batch.base_versions))
             arguments = reference, rows, scores > _MAX_ZERO_SCORE, aggregate, lag_effect, sample_rng
             get_calibration = start_stage(partial(_update_calibration, *arguments), len(rows))
-        delta, distance, divergence = self._compute_delta(reference, batch, aggregate, majority, rng)
+        confirmed_share = vote.support_ratio * (1 - majority.correction) ** 2 if vote else 1.0
+        delta, distance, divergence = self._compute_delta(
+            reference, batch, aggregate, majority, confirmed_share, rng
+        )
         members, separability = get_members()
         diagnostics = {
             "mean_weight": float(aggregate.weights.mean()),
@@ -202,7 +207,7 @@ class NaturalGradientLearner:
         state = self._advance_state(reference, aggregate, majority, members)
         state = state._replace(group_dissent=encode_group_dissent(group))
         if devices:
-            devices = devices if aggregate.loadings is None else devices._replace(loadings=aggregate.loadings)
+            devices = aggregate.devices or devices
             history = reference.device_history.add_round(batch.agent_indexes, devices, self._seed)
             state = state._replace(device_history=encode_device_history(history))
         if members and get_calibration:
@@ -220,6 +225,7 @@ class NaturalGradientLearner:
         batch: GradientBatch,
         aggregate: Aggregate,
         majority: MajorityState,
+        confirmed_share: float,
         rng: np.random.Generator,
     ) -> tuple[IntArray, float, float]:
         """Return the step in lattice units, its step size, and its divergence."""
@@ -241,7 +247,7 @@ class NaturalGradientLearner:
         )
         distance = self._choose_distance(reference, proposal, base_version)
         values = reference.metric.unwhiten_step(distance * proposal.direction)
-        delta, divergence = limit_step(self._config, reference, base_parameters, values, rng)
+        delta, divergence = limit_step(self._config, reference, base_parameters, values, confirmed_share, rng)
         return delta, distance, divergence
 
     def _compute_step_sizes(
@@ -266,7 +272,8 @@ class NaturalGradientLearner:
             member_projections, lag_offsets, reference.step_rule.own_projection, self._simulator.signal_ratio
         )
         dissents = compute_dissents(reference.majority.correction, projections, medians)
-        return _Vote(projections, medians, dissents, member_projections.std(axis=0), lag_offsets)
+        ratio = compute_support_ratio(projections, member_projections, reference.step_rule.own_projection)
+        return _Vote(projections, medians, dissents, member_projections.std(axis=0), lag_offsets, ratio)
 
     def _advance_state(
         self, reference: Reference, aggregate: Aggregate, majority: MajorityState, members: tuple[int, ...]

@@ -47,10 +47,10 @@ class Aggregate(NamedTuple):
     """Like `direction`, but only opposed tails and groups lose weight, which needs no right simulator."""
     tail_weights: TailWeights = TailWeights(*np.ones((2, 1), np.float32))
     """`coalition_weights` include the supported ones. The default applies to every row."""
-    loadings: FloatArray | None = None
-    """The successors of `WeightingBasis.devices.loadings`, if this round has computed them."""
+    devices: DeviceAverages | None = None
+    """`WeightingBasis.devices` with the round in all averages, if this round has computed them."""
     group_weights: FloatArray | None = None
-    """The unopposed weights of persistent groups, if this round has computed `loadings`."""
+    """The unopposed weights of persistent groups, if this round has computed `devices`."""
 
     @property
     def weights(self) -> FloatArray:
@@ -90,12 +90,16 @@ def aggregate_rows(
         fields: dict[str, Any] = {}
         weights = np.ones_like(scales)
         if basis.trusted_rows is not None and basis.devices is not None:
-            loadings = update_loadings(
-                rows, scales, sample, covariance, basis.displacements[0], basis.devices
+            devices, displacement = basis.devices, basis.displacements[0]
+            drifts = rows @ displacement * scales / (np.linalg.norm(displacement) + 1e-20)
+            devices = devices._replace(
+                loadings=update_loadings(rows, scales, sample, covariance, drifts, devices),
+                drifts=devices.add_values(devices.drifts, drifts),
             )
-            devices = basis.devices._replace(loadings=loadings)
-            unopposed, weights = compute_group_weights(rows, scales, devices, basis.adversary_bound)
-            fields = {"loadings": loadings, "group_weights": unopposed}
+            unopposed, weights, suspicions = compute_group_weights(
+                rows, scales, devices, basis.adversary_bound
+            )
+            fields = {"devices": devices._replace(suspicions=suspicions), "group_weights": unopposed}
         if (tail_weights := get_tail_weights()) is None:
             return fields
         weights = np.minimum(tail_weights.unopposed, weights, dtype=np.float32)

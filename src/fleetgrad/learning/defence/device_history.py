@@ -14,7 +14,7 @@ from fleetgrad.estimation.hashing import derive_member_keys
 
 MAX_DEVICE_COUNT = 1024
 DISSENT_COUNT, LOADING_COUNT = 2, 2
-_UNITS = np.repeat([1 / 256, 1 / 16], [DISSENT_COUNT, LOADING_COUNT])
+_UNITS = np.repeat([1 / 256, 1 / 16, 1 / 128], [DISSENT_COUNT, LOADING_COUNT, 2])
 """Of the stored averages, which have one byte each."""
 _MAX_ROW_COUNT = 7
 """Beyond this count, an average decays exponentially."""
@@ -30,10 +30,14 @@ class DeviceAverages(NamedTuple):
     row_counts: IntArray
     dissents: FloatArray
     loadings: FloatArray
+    drifts: FloatArray
+    """The rows' cosines with the policy's change since the first version."""
+    suspicions: FloatArray
+    """From 0 to 1: the weight that the rows have lost in persistent groups."""
 
     def add_values(self, averages: FloatArray, values: FloatArray) -> FloatArray:
         """Return `averages`, which is one of the fields, after one more row of each device."""
-        return np.asarray(averages + (values - averages) / (self.row_counts[:, None] + 1))
+        return np.asarray(averages + ((values - averages).T / (self.row_counts + 1)).T)
 
 
 class DeviceHistory(NamedTuple):
@@ -49,7 +53,8 @@ class DeviceHistory(NamedTuple):
         positions = np.searchsorted(self.agent_indexes, agent_indexes[is_known])
         row_counts, averages = np.zeros(len(is_known), np.int64), np.zeros((len(is_known), len(_UNITS)))
         row_counts[is_known], averages[is_known] = self.row_counts[positions], self.averages[positions]
-        return DeviceAverages(row_counts, *np.split(averages, [DISSENT_COUNT], axis=1))
+        dissents, loadings, others = np.split(averages, np.cumsum([DISSENT_COUNT, LOADING_COUNT]), axis=1)
+        return DeviceAverages(row_counts, dissents, loadings, *others.T)
 
     def add_round(self, agent_indexes: IntArray, updated: DeviceAverages, seed: int) -> "DeviceHistory":
         """`updated` has the new averages and the earlier row counts. The lowest secret keys stay."""
@@ -57,7 +62,7 @@ class DeviceHistory(NamedTuple):
         indexes = np.append(self.agent_indexes[is_kept], agent_indexes)
         ages = np.append(self.ages[is_kept] + 1, np.zeros_like(agent_indexes))
         row_counts = np.append(self.row_counts[is_kept], np.minimum(updated.row_counts + 1, _MAX_ROW_COUNT))
-        averages = np.vstack([self.averages[is_kept], np.hstack(updated[1:])])
+        averages = np.vstack([self.averages[is_kept], np.column_stack(updated[1:])])
         panel = np.argsort(derive_member_keys(seed, "fleet", indexes), kind="stable")[:MAX_DEVICE_COUNT]
         panel = panel[np.argsort(indexes[panel])]
         return DeviceHistory(indexes[panel], ages[panel], row_counts[panel], averages[panel])

@@ -115,6 +115,19 @@ def average_dissents(
     return devices._replace(dissents=devices.add_values(devices.dissents, values))
 
 
+def compute_support_ratio(
+    projections: FloatArray, member_projections: FloatArray, own_projection: float
+) -> float:
+    """Return the median row's support for the simulator's step over the median member's, within [0, 1].
+
+    It has no allowance for lag or adversaries. A low ratio only shortens a step, so it needs no proof.
+    """
+    member_support = -float(np.median(member_projections[:, 1])) - own_projection
+    if member_support <= 0:  # the step serves a minority of the members, which no median can confirm
+        return 1.0
+    return float(np.clip(-np.median(projections[:, 1]) / member_support, 0, 1))
+
+
 def is_simulator_supported(
     projections: FloatArray, weights: FloatArray | None, predicted_medians: FloatArray
 ) -> bool:

@@ -3,12 +3,13 @@
 One round cannot tell such a group from the clusters that honest episodes form, but an honest device changes
 its cluster, and a coalition that moves the policy must persist. Each device has two **loadings**, which
 follow a power iteration over the rounds: a regression on the other rows' loadings scores its row.
+That can take 30 rounds, so a device's average along the policy's displacement also defines a group.
 
-Invariant: a group loses weight only as far as the other rows oppose it, and no weight exceeds one. A group
-that the policy can serve separately, or that exceeds the adversary bound, keeps its weight.
+Invariant: a group loses weight only as far as the other rows oppose it, in this round or in most recent ones,
+and no weight exceeds one. A group that the policy can serve separately, or that exceeds the adversary bound,
+keeps its weight.
 """
 
-from itertools import product
 from typing import NamedTuple
 
 import numpy as np
@@ -34,6 +35,8 @@ _OPPOSITION_SCALE = 0.1
 _MIN_WEIGHT = 0.01
 _EXTRA_SUPPORT_RANGE = (0.1, 0.2)
 """In cosines with the simulator's direction. Honest groups had up to 0.14, and coalitions 0.21 or more."""
+_SUSPICION_RATE, _MIN_SUSPICION = 1 / 8, 0.5
+"""A device is a suspect while it has lost most of its weight, on average over about eight rows."""
 
 
 def update_loadings(
@@ -41,19 +44,19 @@ def update_loadings(
     scales: FloatArray,
     sample: IntArray,
     covariance: Covariance,
-    displacement: FloatArray,
+    drifts: FloatArray,
     devices: DeviceAverages,
 ) -> FloatArray:
     """Return `devices.loadings` after the unit rows `scales[i] * rows[i]`. `covariance` is of `sample`.
 
+    `drifts` are their products with the policy's displacement.
     A sampled row's score is its leave-one-out prediction, so a device's own loading cannot confirm itself.
     """
     if len(sample) < _MIN_ROW_COUNT:
         return devices.loadings
     predictor, counts = covariance.get_predictor(), devices.row_counts[sample]
-    drifts = (rows @ displacement * scales)[sample]
     starts = (
-        _DISPLACEMENT_START_WEIGHT * _standardize_scores(drifts, drifts) / (counts + 1),
+        _DISPLACEMENT_START_WEIGHT * _standardize_scores(drifts[sample], drifts[sample]) / (counts + 1),
         _AXIS_START_WEIGHT * len(sample) ** 0.5 * covariance.get_row_axes()[:, -2],
     )
     values = np.zeros_like(devices.loadings)
@@ -103,37 +106,56 @@ def estimate_memberships(loadings: FloatArray, adversary_bound: int) -> FloatArr
 
 
 class GroupWeights(NamedTuple):
-    """Each field has one weight in (0, 1] per row."""
+    """Each field has one value per row. The weights are in (0, 1]."""
 
     unopposed: FloatArray
     """Low in a group that the other rows oppose."""
     independent: FloatArray
-    """Low only if that group also supports the simulator's step more than they do.
+    """Low only if that group also sides with the simulator, or did so when they began to oppose it.
 
-    The tail weights miss such a group, because the members resemble it. Honest groups are opposed too.
+    It then supports the simulator's step, or the policy's displacement, more than they do. The tail weights
+    miss such a group, because the members resemble it. Honest groups are opposed too.
     """
+    suspicions: FloatArray
+    """The successors of `DeviceAverages.suspicions`."""
 
 
 def compute_group_weights(
     rows: FloatArray, scales: FloatArray, devices: DeviceAverages, adversary_bound: int
 ) -> GroupWeights:
-    """Return the weights of the unit rows `scales[i] * rows[i]`. The averages include this round."""
-    weights, indexes = GroupWeights(*np.ones((2, len(rows)), np.float32)), np.flatnonzero(scales)
-    if len(indexes) < _MIN_ROW_COUNT:
-        return weights
-    loadings = devices.loadings * (1 - 1 / (devices.row_counts[:, None] + 2))  # a first row is the noisiest
-    dissents = devices.dissents[:, 1]
-    for column, sign in product(loadings[indexes].T, (1, -1)):
-        memberships = np.zeros(len(rows), np.float32)
-        memberships[indexes] = estimate_memberships(sign * column, adversary_bound)
-        other_indexes = indexes[memberships[indexes] < memberships.max() / 2]
-        if memberships.sum() < 1 or len(other_indexes) == 0:
+    """Return the weights of the unit rows `scales[i] * rows[i]`.
+
+    The averages include this round, except for the suspicions. Those outlast the extra support, which shrinks
+    with the honest gradient as the policy improves.
+    """
+    opposed_losses, losses = np.zeros((2, len(rows)), np.float32)
+    if np.count_nonzero(scales) < _MIN_ROW_COUNT:
+        return GroupWeights(1 - opposed_losses, 1 - losses, devices.suspicions)
+    groups = _find_groups(scales, devices, adversary_bound)
+    supports = np.column_stack([-devices.dissents[:, 1], devices.drifts])
+    for memberships, products in zip(groups, groups * scales @ rows @ rows.T * scales, strict=True):
+        is_other = (memberships < memberships.max() / 2) & (scales > 0)
+        if not is_other.any():
             continue
-        projections = (rows @ (memberships * scales @ rows) * scales)[other_indexes]
-        opposition = max(-np.median(projections), 0) / (projections.std() + 1e-9)
-        losses = (1 - _MIN_WEIGHT) * (1 - np.exp(-opposition / _OPPOSITION_SCALE)) * memberships
-        extra_support = dissents[other_indexes].mean() - np.average(dissents, weights=memberships)
-        np.minimum(weights.unopposed, 1 - losses, out=weights.unopposed)
-        losses *= np.interp(extra_support, _EXTRA_SUPPORT_RANGE, (0, 1))
-        np.minimum(weights.independent, 1 - losses, out=weights.independent)
-    return weights
+        opposition = max(-np.median(products[is_other]), 0) / (products[is_other].std() + 1e-9)
+        group_losses = (1 - _MIN_WEIGHT) * (1 - np.exp(-opposition / _OPPOSITION_SCALE)) * memberships
+        extra_supports = np.average(supports, axis=0, weights=memberships) - supports[is_other].mean(axis=0)
+        np.maximum(opposed_losses, group_losses, out=opposed_losses)
+        group_losses *= np.interp(extra_supports.max(), _EXTRA_SUPPORT_RANGE, (0, 1))
+        np.maximum(losses, group_losses, out=losses)
+    is_suspect = devices.suspicions > _MIN_SUSPICION
+    is_suspect[np.argsort(-devices.suspicions, kind="stable")[adversary_bound:]] = False
+    changes = np.where(is_suspect, opposed_losses, losses) - devices.suspicions
+    losses[is_suspect] = 1 - _MIN_WEIGHT
+    return GroupWeights(1 - opposed_losses, 1 - losses, devices.suspicions + _SUSPICION_RATE * changes)
+
+
+def _find_groups(scales: FloatArray, devices: DeviceAverages, adversary_bound: int) -> FloatArray:
+    """Return one row of memberships per group. A row with a scale of zero is in none."""
+    averages = np.column_stack([devices.loadings, -devices.loadings, devices.drifts])
+    averages *= 1 - 1 / (devices.row_counts[:, None] + 2)  # a first row is the noisiest
+    groups = np.zeros(averages.shape[::-1], np.float32)
+    groups[:, scales > 0] = [
+        estimate_memberships(column, adversary_bound) for column in averages[scales > 0].T
+    ]
+    return np.asarray(groups[groups.sum(axis=1) >= 1])
