@@ -121,6 +121,8 @@ class Reference:
         payloads = map(partial(encode_gradient, self.basis.spec, rng=rng.spawn(1)[0]), gradients)
         self.encoded_rows = self._convert_to_rows(decode_gradients(self.basis.spec, list(payloads)))
         self.encoded_rows[~gradients.any(axis=1)] = 0
+        cosines = np.vecdot(self.encoded_rows, self.simulator_rows)[gradients.any(axis=1)]
+        self._encoding_cosine = float(cosines.mean()) if len(cosines) else 1.0
         self.calibrator = Calibrator(
             simulator.task, calibration, self.member_indexes, self.encoded_rows, len(state.retained_members)
         )
@@ -197,9 +199,12 @@ class Reference:
         return self._rows_by_version[version]
 
     def estimate_lag_effect(self, version: int) -> FloatArray:
-        """Return the mean of those rows, minus their mean at the parent."""
+        """Return the mean of those rows, minus their mean at the parent, in the units of encoded rows.
+
+        The encoding's noise can be most of an agent's unit row, which then has that much less of any change.
+        """
         rows = self.get_rows_at_version(version)
-        return np.asarray((rows - self.simulator_rows[: len(rows)]).mean(axis=0))
+        return np.asarray(self._encoding_cosine * (rows - self.simulator_rows[: len(rows)]).mean(axis=0))
 
     def _estimate_rows_at_version(self, version: int) -> FloatArray:
         """The replay is accurate only within one step."""
