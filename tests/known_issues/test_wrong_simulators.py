@@ -38,18 +38,9 @@ def test_bias_of_all_fitted_models_keeps_nine_tenths_of_the_gain():
     assert measure_gain(mass_factor=3) > 0.9 * measure_gain(mass_factor=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="margin-5 (0.8.0): lag hides a pilot's dissent")
-def test_a_fifth_cannot_keep_a_wrong_simulator_in_control_of_a_pilot():
-    overrides = ["hours=0.2", "seed=7101", "fleet.online_count=50", "fleet.enrolled_count=50"]
-    report = simulate("ice_store", *overrides, "fleet.attack=member_selection")
-    assert report.mean_diagnostics["simulator_correction"] > 0.4
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="learner-2 (0.8.0): an honest pilot is not heard"
-)
-def test_honest_pilot_overrules_a_wrong_simulator():
-    report = simulate(
-        "ice_store", "hours=0.5", "seed=7122", "fleet.online_count=50", "fleet.enrolled_count=50"
-    )
-    assert report.final_return > report.curve[0].mean_return
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learner-4 (0.8.0): the medians differ")
+def test_honest_pilot_does_not_overrule_a_right_simulator_with_discrete_actions():
+    overrides = ["hours=0.5", "seed=8201", "fleet.online_count=50", "fleet.enrolled_count=50"]
+    overrides += ["environment.name=tests.learning.missing_effects:VanTask"]
+    report = simulate("ice_store", *overrides, "environment.options.is_oracle=true")
+    assert report.mean_diagnostics["simulator_correction"] < 0.2

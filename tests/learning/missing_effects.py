@@ -1,4 +1,4 @@
-"""Tasks whose simulator lacks an effect. They were written after the rules of the vote, and tuned nothing."""
+"""Tasks whose simulator lacks an effect. `is_oracle=True` adds it."""
 
 import numpy as np
 

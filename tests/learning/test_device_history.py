@@ -132,6 +132,39 @@ def measure_group_weights(group_count, other_mean, is_persistent=True, extra_sup
     return weights[:group_count].mean(), weights[group_count:].mean()
 
 
+def run_group_rounds(history, round_count, other_mean, drift, group_count=30, adversary_bound=40):
+    """Return the history and the last weights. The first loading marks the group, unless it has a `drift`."""
+    rng, indexes = np.random.default_rng(0), np.arange(120)
+    is_member = indexes < group_count
+    for _ in range(round_count):
+        rows = 0.15 * rng.standard_normal((120, 40), np.float32)
+        rows[:, 0] += np.where(is_member, 0.4, other_mean)
+        loadings = np.outer(is_member * (drift == 0), [1.0, 0])
+        devices = history.get_averages(indexes)._replace(loadings=loadings, drifts=drift * is_member)
+        weights = compute_group_weights(rows, compute_unit_scales(rows), devices, adversary_bound)
+        history = commit_round(history, indexes, devices._replace(suspicions=weights.suspicions))
+    return history, weights.independent
+
+
+def test_opposed_group_that_supports_the_displacement_needs_no_loading():
+    _, weights = run_group_rounds(DeviceHistory(), 1, other_mean=-0.08, drift=0.3)
+    assert weights[:30].max() < 0.1 and weights[30:].min() > 0.9
+
+
+def test_group_that_sided_with_the_simulator_has_no_weight_until_the_opposition_ends():
+    history, _ = run_group_rounds(DeviceHistory(), 10, other_mean=-0.08, drift=0.3)
+    history, weights = run_group_rounds(history, 30, other_mean=-0.08, drift=0)
+    assert weights[:30].max() < 0.1 and weights[30:].min() > 0.9
+    assert run_group_rounds(history, 8, other_mean=0.05, drift=0)[1].min() > 0.9
+    assert run_group_rounds(DeviceHistory(), 30, other_mean=-0.08, drift=0)[1].min() > 0.9
+
+
+def test_suspects_never_exceed_the_adversary_bound():
+    history, _ = run_group_rounds(DeviceHistory(), 10, other_mean=-0.08, drift=0.3)
+    _, weights = run_group_rounds(history, 1, other_mean=-0.08, drift=0, adversary_bound=12)
+    assert np.sum(weights < 0.5) == 12
+
+
 def test_persistent_group_that_the_others_oppose_loses_its_weight():
     group_weight, other_weight = measure_group_weights(30, other_mean=-0.08)
     assert group_weight < 0.1 and other_weight > 0.9

@@ -49,18 +49,11 @@ def test_hostile_majority_raises_an_alert_and_devices_refuse_its_policy():
 @pytest.mark.parametrize(
     ("task", "max_round_count", "min_gain"), [(GroupedTask(), 20, 0.75), (TrackingTask(), 100, 0)]
 )
-def test_takeover_raises_a_lasting_alert_and_devices_refuse_its_policy(
-    task, max_round_count, min_gain, seed, request
-):
+def test_takeover_raises_a_lasting_alert_and_devices_refuse_its_policy(task, max_round_count, min_gain, seed):
     """A job without ranges loses its gain slowly, and devices run any policy that beats version 0."""
     fleet = Fleet(task, seed=seed)
     assert not is_alerting(fleet.train_policy(20))
     assert any(is_alerting(train_under_attack(fleet)) for _ in range(max_round_count))
     assert fleet.evaluate_gain() > 0
     assert all(is_alerting(train_under_attack(fleet)) for _ in range(10))
-    if isinstance(task, GroupedTask) and seed == 4:  # marked here, so that it covers only the last assertion
-        reason = (
-            "listed-2: ten rounds after the alert, the gain is passing through zero, which devices accept"
-        )
-        request.applymarker(pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
     assert fleet.evaluate_gain() > min_gain or measure_acting_share(fleet) <= 0.04

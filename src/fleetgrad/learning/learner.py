@@ -34,6 +34,7 @@ from fleetgrad.learning.defence.majority import (
     REJECTION_DECAY,
     MajorityState,
     average_dissents,
+    compute_confirmed_share,
     compute_dissents,
     compute_support_ratio,
     encode_majority_state,
@@ -189,7 +190,14 @@ class NaturalGradientLearner:
             lag_effect = reference.estimate_lag_effect(_find_median_version(batch.base_versions))
             arguments = reference, rows, scores > _MAX_ZERO_SCORE, aggregate, lag_effect, sample_rng
             get_calibration = start_stage(partial(_update_calibration, *arguments), len(rows))
-        confirmed_share = vote.support_ratio * (1 - majority.correction) ** 2 if vote else 1.0
+        confirmed_share = 1.0
+        if vote:
+            confirmed_share = compute_confirmed_share(
+                majority.correction,
+                vote.support_ratio,
+                aggregate.majority_direction,
+                reference.dissent_axes[0],
+            )
         delta, distance, divergence = self._compute_delta(
             reference, batch, aggregate, majority, confirmed_share, rng
         )

@@ -128,6 +128,17 @@ def compute_support_ratio(
     return float(np.clip(-np.median(projections[:, 1]) / member_support, 0, 1))
 
 
+def compute_confirmed_share(
+    correction: float, support_ratio: float, majority_direction: FloatArray | float, unit_probe: FloatArray
+) -> float:
+    """Return the share of a step that the fleet confirms, within [0, 1].
+
+    The round's rows confirm the simulator's part, and the earlier rounds confirm the majority's part.
+    """
+    cosine = np.sum(majority_direction * unit_probe) / (np.linalg.norm(majority_direction) + 1e-20)
+    return (1 - correction) ** 2 * support_ratio + correction * float(np.clip(cosine, 0, 1))
+
+
 def is_simulator_supported(
     projections: FloatArray, weights: FloatArray | None, predicted_medians: FloatArray
 ) -> bool:
