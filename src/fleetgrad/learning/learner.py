@@ -249,7 +249,8 @@ class NaturalGradientLearner:
             majority_direction=aggregate.majority_direction + reference.guard_direction
         )
         majority_gain = min(_MAX_MAJORITY_STEP_FRACTION * self._config.step_size / step_size, 1)
-        majority_gain *= aggregate.tail_weights.step_fraction
+        # A conflict with a group that is larger than any coalition is no sign of an attack.
+        majority_gain *= max(aggregate.tail_weights.step_fraction, reference.group_dissent.evidence)
         proposal = reference.step_rule.propose_step(
             aggregate, fleet_step_size, step_size, majority.correction, majority_gain
         )
