@@ -2,15 +2,9 @@
 
 import argparse
 import asyncio
-import fcntl
 import json
-import multiprocessing
 import os
-import sched
-import select
 import shutil
-import socket
-import struct
 import subprocess
 import sys
 import tempfile
@@ -21,44 +15,20 @@ from typing import Any
 sys.path.insert(0, str(Path(__file__).parents[1]))
 
 from benchmarks.testbed.namespaces import enter_sandbox
+from benchmarks.testbed.sites import delay_packets
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.server.connections import create_etcd_client, create_session
 from tests.faults.live.sandbox import Sandbox
 
 ROUND_TRIP_SECONDS = {"ab": 0.030, "bc": 0.055, "ac": 0.080}
-_MTU = 60_000
-_TUNSETIFF, _IFF_TUN_NO_PI = 0x400454CA, 0x1001
 
 
-def relay_packets(descriptor: int, delay_seconds: dict[bytes, float]) -> None:
-    """`delay_seconds` is by the source and destination of an IP header."""
-    scheduler = sched.scheduler()
-    while True:
-        if select.select([descriptor], [], [], scheduler.run(blocking=False))[0]:
-            packet = os.read(descriptor, _MTU)
-            if seconds := delay_seconds.get(packet[12:20]):
-                scheduler.enter(seconds, 0, os.write, (descriptor, packet))
-
-
-def delay_links(sandbox: Sandbox, sites: dict[str, str]) -> None:
-    """Route the packets between sites through a process that delays them."""
-    descriptor, delay_seconds = os.open("/dev/net/tun", os.O_RDWR), {}
-    fcntl.ioctl(descriptor, _TUNSETIFF, struct.pack("16sH", b"sites", _IFF_TUN_NO_PI))
-    commands = [f"link set dev sites mtu {_MTU} up", "route add default dev sites table 7"]
-    commands += [f"link set dev {name} mtu {_MTU}" for name in sites]
-    commands += [f"-netns {name} link set dev uplink mtu {_MTU}" for name in sites]
-    for source, target in permutations(sites, 2):
-        if seconds := ROUND_TRIP_SECONDS.get("".join(sorted(sites[source] + sites[target]))):
-            delay_seconds[b"".join(socket.inet_aton(sandbox.hosts[n]) for n in (source, target))] = (
-                seconds / 2
-            )
-            commands.append(f"rule add priority 20 iif {source} to {sandbox.hosts[target]} lookup 7")
-    for command in commands:
-        subprocess.run(["ip", *command.split()], check=True)
-    for device in ("all", "sites"):
-        Path(f"/proc/sys/net/ipv4/conf/{device}/rp_filter").write_text("0")
-    context = multiprocessing.get_context("fork")
-    context.Process(target=relay_packets, args=(descriptor, delay_seconds), daemon=True).start()
+def get_round_trips(hosts: dict[str, str], sites: dict[str, str]) -> dict[tuple[str, str], float]:
+    return {
+        (hosts[first], hosts[second]): seconds
+        for first, second in permutations(sites, 2)
+        if (seconds := ROUND_TRIP_SECONDS.get(sites[first] + sites[second]))
+    }
 
 
 async def lead_from_first_replica(configs: list[ReplicaConfig]) -> None:
@@ -82,7 +52,7 @@ def main() -> None:
     enter_sandbox()
     os.environ.update(FLEETGRAD_TIMELINE="1", OPENBLAS_NUM_THREADS="1")
     sites = {f"replica-{index}": site for index, site in enumerate(arguments.sites)}
-    delay_links(sandbox := Sandbox(list(sites)), sites)
+    sandbox = Sandbox(list(sites))
 
     from fleetgrad.bench.load_study import experiment
     from fleetgrad.deployment.local import LocalCluster
@@ -104,7 +74,10 @@ def main() -> None:
             super().__exit__(*exception)
 
     vars(experiment)["LocalCluster"] = DistantCluster
-    with tempfile.TemporaryDirectory() as temporary_directory:
+    with (
+        delay_packets(get_round_trips(sandbox.hosts, sites)),
+        tempfile.TemporaryDirectory() as temporary_directory,
+    ):
         log_directory = arguments.log_directory or temporary_directory
         measurement = experiment.measure_load(
             experiment.create_load_scenario(arguments.submissions, 1, arguments.round_seconds),

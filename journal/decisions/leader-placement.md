@@ -36,4 +36,5 @@ Neither move affects safety, since an append is a compare-and-swap. Nothing move
 The last pull then arrived 30 ms after the close, for a round trip of 58 ms, and an append took 38 ms. The farthest archive had the entry 39 ms after that.
 
 With 3,000 rows and both leaders at b by chance, the last pull arrived after 60 ms in commit 1d13ec07 and after 29 ms now. The last gateway had applied the entry after 302 and 222 ms, in one run of six rounds each.
-A run on a busier machine, in which etcd's leadership had to move from a, took 265 ms. The learner's move was not observed again after it got the limit on the preparation's time.
+A run on a busier machine, in which etcd's leadership had to move from a, took 265 ms.
+With `--sites acb --submissions 300 --round-seconds 8`, both leaders began at a. etcd's moved to b after 28 s and the learner after 86 s. No round paused, and the last acknowledgement then left after 162 ms.
