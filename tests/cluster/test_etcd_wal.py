@@ -148,3 +148,23 @@ def test_recreated_segment_is_not_verified(reader, tmp_path):
     shutil.rmtree(tmp_path / "member")
     write_segment(tmp_path, 0, encode_segment(create_entry(2, 300)))
     assert not reader.verify_segments()
+
+
+@pytest.mark.parametrize("segment_count", [1, 2])
+@pytest.mark.parametrize("padding_bytes", [0, 4096])
+@pytest.mark.parametrize("reads_position", [False, True])
+def test_segment_that_is_overwritten_in_place_with_an_older_copy_is_detected(
+    tmp_path, segment_count, padding_bytes, reads_position
+):
+    """followup-3."""
+    for number in range(segment_count):
+        write_segment(tmp_path, number, encode_segment(create_entry(2, 10), create_entry(2, 11)))
+    reader = WalReader(tmp_path)
+    reader.read_position()
+    assert reader.verify_segments()
+    segment_path = min(tmp_path.glob("member/wal/*.wal"))
+    segment_path.write_bytes(encode_segment(create_entry(2, 10)) + bytes(padding_bytes))
+    if reads_position:
+        with pytest.raises(OSError, match="was replaced"):
+            reader.read_position()
+    assert not reader.verify_segments() and reader.has_replaced_segment

@@ -178,3 +178,22 @@ def test_wal_that_is_replaced_just_before_a_power_failure_does_not_vote(tmp_path
         assert not report.processes["etcd"].start_count
         cluster.start_replicas(A)
         cluster.assert_recovered()
+
+
+@pytest.mark.cluster
+@pytest.mark.fault
+def test_member_whose_wal_is_overwritten_in_place_stops_voting(cluster, tmp_path):
+    """followup-3."""
+    cluster.assert_recovered()
+    cluster.kill_replicas(C)  # Otherwise the watchdog would replace the member.
+    cluster.commit_entries(1, [A], timeout_seconds=30)
+    segment_path = max(cluster.configs[B].etcd_path.glob("member/wal/*.wal"))
+    old_content = segment_path.read_bytes()
+    old_index = WalReader(cluster.configs[B].etcd_path).read_position().last_entry[1]
+    cluster.commit_entries(5, [A])
+    cluster.wait_for_report(B, lambda report: report.marker.progress[B].commit_index > old_index)
+    with segment_path.open("r+b") as segment:
+        segment.write(old_content)
+    cluster.wait_for_report(B, lambda report: report.marker.defect and not report.processes["etcd"].pid)
+    cluster.start_replicas(C)
+    cluster.assert_recovered()

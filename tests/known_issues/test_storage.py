@@ -1,11 +1,9 @@
-"""Open bugs of the write-ahead log's checks and of pruning."""
+"""Open bugs of pruning."""
 
 import pytest
 
 from fleetgrad.coordinator.gateway import Gateway
 from fleetgrad.protocol.messages import OutcomeCode
-from fleetgrad.storage.etcd_wal import WalReader
-from tests.cluster.test_etcd_wal import create_entry, encode_segment, write_segment
 from tests.coordinator.harness import SERVER_PRIVATE_KEY
 from tests.storage.logs import PARTITION_ROUND_COUNT, commit_round, shorten_partitions
 from tests.storage.pruned_log import PrunedLog
@@ -15,16 +13,6 @@ from tests.storage.pruned_log import PrunedLog
 def log(tmp_path, monkeypatch):
     shorten_partitions(monkeypatch)
     return PrunedLog(tmp_path)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="followup-3: only inodes are compared")
-def test_segment_that_is_overwritten_in_place_with_an_older_copy_is_detected(tmp_path):
-    write_segment(tmp_path, 0, encode_segment(create_entry(2, 10), create_entry(2, 11)))
-    reader = WalReader(tmp_path)
-    reader.read_position()
-    (segment_path,) = tmp_path.glob("member/wal/*.wal")
-    segment_path.write_bytes(encode_segment(create_entry(2, 10)))
-    assert not reader.verify_segments()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="listed-3: no outcome code means expired")

@@ -14,4 +14,9 @@ In one run it formed a quorum with a lagging member, which served no read within
 **Test.** tests/cluster/test_replaced_wal.py
 
 **Fixed in 0.8.0.** The marker's file records the inodes of the segments that etcd has open, and a stopped member with another inode has a defect.
-An overwrite in place, and a replacement within one poll of a segment's creation, remain assumptions.
+
+**Fixed in 0.9.0: an overwrite in place.** Each poll reads the last record of the previous poll again. etcd never rewrites a valid record, so other bytes there are a defect, as another inode is.
+That costs one read of one record for each of the last two segments. `test_member_whose_wal_is_overwritten_in_place_stops_voting` and `test_segment_that_is_overwritten_in_place_with_an_older_copy_is_detected` fail without it.
+
+**Still open.** The poll misses a copy that has that record, and a segment that is replaced before its first poll. The lost records were then seen only by etcd. A watch on the directory would shorten the interval,
+but the acknowledgement does not wait for the supervisor, so no observer outside etcd can close it. Both need a second program that writes etcd's files while it runs. That is a Byzantine disk, and the brief's replicas fail by crashing.

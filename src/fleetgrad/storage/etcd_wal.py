@@ -123,8 +123,10 @@ class WalReader:
         weakref.finalize(self, _update_descriptors, self._descriptors, ())
         self.segment_inodes: dict[str, int] = {}
         """Of those segments, by name."""
+        self._last_frames: dict[Path, tuple[int, bytes]] = {}
+        """The offset and bytes of the last valid frame of those segments. etcd never rewrites one."""
         self.has_replaced_segment = False
-        """A running etcd then writes to a file that is no longer in its directory."""
+        """A running etcd then writes to a file that is no longer in its directory, or that lacks records."""
 
     def read_position(self) -> LogPosition | None:
         """Return a position that is synced to disk, or None if there is no WAL.
@@ -138,8 +140,9 @@ class WalReader:
         if not segments:
             return None
         _update_descriptors(self._descriptors, segments)
+        self._last_frames = {path: frame for path, frame in self._last_frames.items() if path in segments}
         self.segment_inodes = {path.name: os.fstat(self._descriptors[path]).st_ino for path in segments}
-        self._compare_inodes()
+        self._compare_segments()
         if self.has_replaced_segment:
             raise OSError(f"a segment in {self._directory} was replaced")
         for segment in segments:
@@ -153,7 +156,7 @@ class WalReader:
     def verify_segments(self) -> bool:
         """Return whether the segments last read are certainly at their paths. It needs no listing."""
         try:
-            self._compare_inodes()
+            self._compare_segments()
         except OSError:
             return False
         return not self.has_replaced_segment
@@ -171,9 +174,16 @@ class WalReader:
                     copy.truncate()
                     os.fsync(copy.fileno())
 
-    def _compare_inodes(self) -> None:
+    def _compare_segments(self) -> None:
+        """A replacement changes the inode. An overwrite in place with an older copy erases the last frame."""
         for path, descriptor in self._descriptors.items():
             self.has_replaced_segment |= not os.path.samestat(path.stat(), os.fstat(descriptor))
+            offset, frame = self._last_frames.get(path, (0, b""))
+            try:
+                self.has_replaced_segment |= os.pread(descriptor, len(frame), offset) != frame
+            except OSError as error:
+                if error.errno not in DAMAGED_FILE_ERRNOS:
+                    raise
 
     def _list_segments(self) -> list[Path]:
         """`Path.glob` would suppress errors."""
@@ -189,7 +199,7 @@ class WalReader:
     def _read_segment(self, path: Path) -> None:
         last_data: dict[int, bytes] = {}
         with path.open("rb") as segment:
-            for record_type, data in self._iterate_valid_records(segment):
+            for record_type, data in self._iterate_valid_records(path, segment):
                 last_data[record_type] = data
                 if record_type == _SNAPSHOT_TYPE:
                     snapshot = _Snapshot.FromString(data)
@@ -212,7 +222,7 @@ class WalReader:
         if is_new_term or entry.type or is_append_request(data) or REMOVAL_KEY_PREFIX in data:
             self.last_required_entry = max(self.last_required_entry, self._last_entry)
 
-    def _iterate_valid_records(self, segment: BinaryIO) -> Iterator[tuple[int, bytes]]:
+    def _iterate_valid_records(self, path: Path, segment: BinaryIO) -> Iterator[tuple[int, bytes]]:
         """Yield (type, data). The next call reads an invalid record again, as etcd may be writing it."""
         record = _Record()
         segment.seek(self._offset)
@@ -221,7 +231,7 @@ class WalReader:
         ):
             padded_length = length + -length % 8
             try:
-                record.ParseFromString(_read_bytes(segment, padded_length)[:length])
+                record.ParseFromString(frame := _read_bytes(segment, padded_length)[:length])
             except DecodeError:
                 return
             data = record.data
@@ -229,6 +239,7 @@ class WalReader:
             checksum = google_crc32c.extend(self._checksum, data) if self._offset else record.checksum
             if checksum != record.checksum or not 1 <= record.type <= _SNAPSHOT_TYPE:
                 return
+            self._last_frames[path] = self._offset + _HEADER_BYTES, frame
             self._offset += _HEADER_BYTES + padded_length
             self._checksum = checksum
             yield record.type, data
