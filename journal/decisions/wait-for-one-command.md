@@ -51,5 +51,11 @@ It exits with 1 once no online device is pending, and says how many went offline
 My first version still succeeded after an outage: all devices were offline, and the first to return acknowledged at once. If a round was over 5 minutes late, a command in the next 10 minutes now awaits the devices from before.
 A blocked agent port leaves no such trace in the log, and a device's next request overwrites the time of its report. But a stopped device keeps the index of its last lease.
 So "online since the command" now begins at the entry after the last lease of any of the command's own devices. That costs one more pass over three columns.
-A device that returns after a rollback or during a ramp gets a new lease, which hides the gap. So a wait that has seen no device online also remembers how many it awaited.
-That alone would miss a port that opens before the first count, and a resumed wait.
+A device that returns after a rollback or during a ramp gets a new lease, which hides the gap.
+
+| Option | Result |
+|---|---|
+| A wait that has seen no device online remembers how many it awaited | It misses a port that opens before the first count, and a resumed wait |
+| Ignore the leases after the command | Once every online device has renewed, the last earlier lease is of a device that was already offline, and the wait includes it |
+| A column with each device's previous lease | 4 bytes for each device, and work for each request |
+| **Ignore them, and record the last earlier lease when the table applies the command** | One integer for each of the last 256 stops. A table without it behaves like the second option, and so never succeeds early |

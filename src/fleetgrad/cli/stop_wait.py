@@ -69,12 +69,12 @@ def _format_progress(stop: StopProgress, summary: RolloutSummary) -> str:
     return "; ".join(texts)
 
 
-def is_share_stopped(stop: StopProgress, share: float, min_total_count: int = 0) -> bool:
+def is_share_stopped(stop: StopProgress, share: float) -> bool:
     """It must hold for the devices that are online, and for all that have been since the command."""
     stopped_count = stop.stopped_count + stop.offline_stopped_count
     total_count = stop.expected_count + stop.offline_stopped_count + stop.silent_count + stop.resumed_count
     return stop.stopped_count >= round(share * stop.expected_count, 6) and stopped_count >= round(
-        share * max(total_count or stop.offline_unstopped_count, min_total_count), 6
+        share * (total_count or stop.offline_unstopped_count), 6
     )
 
 
@@ -103,7 +103,6 @@ def wait_for_stop(
     start_time, print_time, printed_text = time.monotonic(), -math.inf, ""
     deadline = math.inf if timeout_seconds is None else start_time + timeout_seconds
     request = SummarizeRollout(stop_index=entry_index, stop_labels=labels, last_stop_index=last_entry_index)
-    blocked_count = 0
     while True:
         request_time, stop = time.monotonic(), None
         try:
@@ -111,8 +110,6 @@ def wait_for_stop(
             stop = summary.stop or StopProgress(0, 0.0)
             if not request.stop_index:
                 request = SummarizeRollout(None, stop.entry_index, stop.labels, stop.last_entry_index)
-            if not (stop.expected_count or stop.offline_stopped_count):
-                blocked_count = stop.silent_count  # a later lease, as after a rollback, would hide them
             text = _format_progress(stop, summary)
         except UnavailableError as error:
             text = f"the counts are unavailable: {error}"
@@ -120,7 +117,7 @@ def wait_for_stop(
         if text != printed_text or now >= print_time + _MAX_SILENCE_SECONDS:
             typer.echo(f"{now - start_time:4.0f} s  {text}", err=True)
             print_time, printed_text = now, text
-        if stop and is_share_stopped(stop, share, blocked_count):
+        if stop and is_share_stopped(stop, share):
             return summary
         if now >= deadline:
             raise FleetgradError(

@@ -284,3 +284,41 @@ def test_wait_for_a_rollback_outlasts_the_first_devices_after_a_blocked_port(fle
     returning_indexes = iter([[0], range(1, 12), range(12, 24)])
     monkeypatch.setattr(time, "sleep", lambda _: fleet.poll_devices(next(returning_indexes)))
     assert fleet.wait_for_stop(timeout_seconds=3600).stopped_count == 24
+
+
+def commit_stop_with_later_leases(fleet, command):
+    """Commit a stop after which a device that returns gets a new lease."""
+    if command == "rollback":
+        fleet.commit_commands("rollback")
+    else:
+        fleet.set_share(0.0, 600, {"group": "north"} if command == "label ramp" else {})
+
+
+def complete_stop(fleet, online_indexes):
+    pass_rounds(fleet, online_indexes)
+    while ramps := fleet.list_running_ramps():
+        fleet.advance_ramp(ramps[0])
+    fleet.poll_devices(online_indexes)
+
+
+@pytest.mark.parametrize("command", ["rollback", "ramp", "label ramp"])
+def test_wait_that_starts_after_a_blocked_port_reopened_awaits_all_devices(fleet, command):
+    """review-4 (0.8.0)."""
+    pass_rounds(fleet, SOUTH if command == "label ramp" else ())
+    commit_stop_with_later_leases(fleet, command)
+    complete_stop(fleet, [0, 1])
+    with pytest.raises(FleetgradError, match=r"2 of 2 online .* (18|22) devices went offline"):
+        fleet.wait_for_stop()
+    fleet.poll_devices(range(24))
+    assert fleet.wait_for_stop().stopped_count in (20, 24)
+
+
+@pytest.mark.parametrize("command", ["rollback", "ramp", "label ramp"])
+def test_later_leases_do_not_make_a_wait_include_devices_that_were_offline(fleet, command):
+    pass_rounds(fleet, [0, 1])
+    commit_stop_with_later_leases(fleet, command)
+    complete_stop(fleet, [0, 1])
+    assert fleet.wait_for_stop().stopped_count == 2
+    fleet.counting.table.save_checkpoint()
+    fleet.counting.open_table()
+    assert fleet.wait_for_stop().stopped_count == 2

@@ -6,6 +6,7 @@ rollout during a gap. Only its own acknowledgement or the log's elapsed time end
 record, span or round can only add devices.
 """
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -35,6 +36,8 @@ class TableView(NamedTuple):
     min_polling_time: float = 0.0
     """Replaces `min_online_time` in a stop's progress, for firmware that polls."""
     unix_time: float = 0.0
+    last_grant_indexes: Mapping[int, int] = {}
+    """By the index of a recent stop: its `find_last_grant_index` when the table applied it."""
 
 
 class DeviceStates(NamedTuple):

@@ -12,35 +12,48 @@ import numpy as np
 
 from fleetgrad.arrays import BoolArray
 from fleetgrad.coordinator.stops import FIRST_POLL_RELEASE
-from fleetgrad.server.devices.columns import map_chunks
+from fleetgrad.server.devices.columns import Columns, map_chunks
 from fleetgrad.server.devices.commands import StopSelection
 from fleetgrad.server.devices.labels import match_labels
 from fleetgrad.server.devices.leases import DeviceStates, TableView
+from fleetgrad.server.devices.permissions import Permissions
 from fleetgrad.storage.archive import Archive
 
 _MIN_POLL_RELEASE = int.from_bytes(FIRST_POLL_RELEASE)
 
 
-def _is_own_device(view: TableView, rows: slice, command_index: int) -> BoolArray:
-    columns = view.permissions.columns
+def _is_own_device(permissions: Permissions, rows: slice, command_index: int) -> BoolArray:
+    columns = permissions.columns
     return np.asarray(
         (columns["previous_command_index"][rows] == command_index)
         | (columns["last_command_index"][rows] == command_index)
     )
 
 
-def find_contact_time(archive: Archive, view: TableView, command_index: int, command_time: float) -> float:
-    """Return a time, at most `command_time`, that closely follows the last lease of the command's devices.
-
-    The devices that were online then are awaited, also if a blocked port has since made all of them offline.
-    """
-    log = view.permissions.log
+def find_last_grant_index(permissions: Permissions, records: Columns, command_index: int) -> int:
+    """Return the last head before the command from which one of its devices has its latest lease, or 0."""
 
     def find_grant_index(rows: slice) -> int:
-        is_own = command_index == log.rollback_index or _is_own_device(view, rows, command_index)
-        return int((view.records["grant_index"][rows] * is_own).max(initial=0))
+        grant_indexes = records["grant_index"][rows]
+        is_selected = grant_indexes < command_index
+        if command_index != permissions.log.rollback_index:
+            is_selected &= _is_own_device(permissions, rows, command_index)
+        return int((grant_indexes * is_selected).max(initial=0))
 
-    grant_index = max(map_chunks(find_grant_index, 1, log.device_count + 1), default=0)
+    return max(map_chunks(find_grant_index, 1, permissions.log.device_count + 1), default=0)
+
+
+def find_contact_time(archive: Archive, view: TableView, command_index: int, command_time: float) -> float:
+    """Return a time, at most `command_time`, that closely follows the last lease before the command.
+
+    The devices that were online then are awaited, also if a blocked port has since made all of them offline.
+    A lease after the command overwrites the earlier one. Without `view.last_grant_indexes`, that can only
+    make the time earlier, and so await more devices.
+    """
+    grant_index = max(
+        find_last_grant_index(view.permissions, view.records, command_index),
+        view.last_grant_indexes.get(command_index, 0),
+    )
     next_index = max(grant_index + 1, archive.first_index)
     if not grant_index or next_index >= min(command_index, archive.head_index + 1):
         return command_time
@@ -54,7 +67,7 @@ def _select_devices(
     columns, (first_index, labels, last_index) = view.permissions.columns, selection
     has_labels = match_labels(view.permissions.list_label_hashes(rows), rows.stop - rows.start, labels or {})
     previous_indexes, last_indexes = (columns[f"{name}_command_index"][rows] for name in ("previous", "last"))
-    is_own = _is_own_device(view, rows, first_index)
+    is_own = _is_own_device(view.permissions, rows, first_index)
     may_be_awaited = previous_indexes > first_index  # later commands displaced it
     may_be_awaited |= (last_indexes > first_index) & (last_indexes <= last_index)  # one between its entries
     if labels is not None:

@@ -20,7 +20,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from fleetgrad.config.replica import Membership
-from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, RolloutEntry
+from fleetgrad.coordinator.entries import Enrolment, Entry, Revocation, Rollback, RolloutEntry
 from fleetgrad.server.devices import checkpoints, saved_table
 from fleetgrad.server.devices.columns import Column, Result, iterate_chunks, map_chunks
 from fleetgrad.server.devices.contact_ring import ContactReader, RunCursor, get_ring_path
@@ -37,11 +37,13 @@ from fleetgrad.server.devices.coverage import (
 from fleetgrad.server.devices.leases import MIN_LEASE_RELEASE, TableView, find_released_indexes
 from fleetgrad.server.devices.permissions import ExpiredLeases, LogSummary, Permissions
 from fleetgrad.server.devices.records import RECORD, Records, convert_contacts
+from fleetgrad.server.devices.stop_progress import find_last_grant_index
 from fleetgrad.server.enrolment_pool import EnrolmentPool
 from fleetgrad.storage.archive import Archive
 
 PAGE_RECORD_COUNT = 60_000
 _MAX_EARLIER_ID_COUNT = 8
+_MAX_RECORDED_STOP_COUNT = 256
 _DEVICE_BODY_TYPES = Enrolment, Revocation
 """No other entry changes the device count, a label or `revocation_index`."""
 _CHECKPOINT_INTERVAL_SECONDS = 60.0
@@ -88,6 +90,7 @@ class _Checkpoint(msgspec.Struct):
     expired_leases: ExpiredLeases
     change_numbers: dict[str, int]
     peer_cursors: dict[str, PageCursor]
+    last_grant_indexes: dict[int, int] = {}
 
 
 def _log_checkpoint_failure(future: Future[None]) -> None:
@@ -123,6 +126,8 @@ class DeviceTable:
         """By peer: the first page of the current pass, and the cursor of the next page."""
         self._earlier_numbers: dict[str, int] = {}
         """By the ID of an earlier opening: the last of its changes that this table has."""
+        self._last_grant_indexes: dict[int, int] = {}
+        """See `TableView`. It is replaced, and never changed."""
         self._idle_indexes: dict[str, int] = {}
         self._checkpoint_path = directory / "table"
         self._checkpoint_writer = checkpoints.CheckpointWriter(self._checkpoint_path)
@@ -147,6 +152,7 @@ class DeviceTable:
         if checkpoints.load_columns(self._checkpoint_path, manifest.groups["records"], records.columns):
             self.records, self._creation_time = records, checkpoint.creation_time
             self._coverage, self._ring_cursors = checkpoint.coverage, checkpoint.ring_cursors
+            self._last_grant_indexes = checkpoint.last_grant_indexes
             self._earlier_numbers = dict(list(checkpoint.change_numbers.items())[-_MAX_EARLIER_ID_COUNT:])
             self._passes = {name: (None, cursor) for name, cursor in checkpoint.peer_cursors.items()}
         else:
@@ -174,6 +180,7 @@ class DeviceTable:
             self._expired_leases,
             self._earlier_numbers | {self._table_id: self.records.change_number},
             {name: replace(cursor, first_row=0) for name, (_, cursor) in self._passes.items()},
+            self._last_grant_indexes,
         )
         groups = {"permissions": self.permissions.columns, "records": self.records.columns}
         self._checkpoint_time, self._replay_seconds = time.monotonic(), 0.0
@@ -240,6 +247,17 @@ class DeviceTable:
             self._is_applying_entry = self._has_partial_devices = False
         if is_command:
             self._record_released_stops()
+        if is_command or isinstance(entry.body, Rollback):
+            self._record_last_grant(entry.index)
+
+    def _record_last_grant(self, entry_index: int) -> None:
+        """After a rollback and during a ramp, later leases overwrite those from before the stop."""
+        stop = self.permissions.log.stop
+        if entry_index == max(stop.entry_index, stop.last_entry_index):
+            grant_index = find_last_grant_index(self.permissions, self.records.columns, stop.entry_index)
+            indexes = dict(list(self._last_grant_indexes.items())[-_MAX_RECORDED_STOP_COUNT:])
+            indexes[stop.entry_index] = max(grant_index, indexes.get(stop.entry_index, 0))
+            self._last_grant_indexes = indexes
 
     def _record_released_stops(self) -> None:
         """Keep each acknowledged stop: a device without a later grant need not acknowledge the next.
@@ -379,4 +397,5 @@ class DeviceTable:
                 self._creation_time,
                 time.time() - max(_POLLING_SECONDS / time_scale, _MIN_POLLING_SECONDS),
                 time.time(),
+                self._last_grant_indexes,
             )
