@@ -360,6 +360,8 @@ class Restore(Rollback, frozen=True, tag="restore"):
     fork: Fork | None = None
     membership: Membership | None = None
     """The restored cluster's replicas, which devices learn from it. Release 0.8.0 recorded none."""
+    abandoned_fork_versions: tuple[int, ...] | None = None
+    """Of the forks that a takeover found. None for any other restore, and in release 0.8.0."""
 
 
 class Reconfiguration(_Record, frozen=True, tag="reconfiguration"):

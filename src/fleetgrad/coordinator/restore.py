@@ -6,6 +6,8 @@ Devices, exclusions, pauses, settings and the learner's state stay as the log ha
 
 from collections.abc import Sequence
 
+from msgspec.structs import replace
+
 from fleetgrad.config.replica import Membership, ReplicaEndpoints, ReplicaRecord
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import (
@@ -68,6 +70,7 @@ def create_restore_entries(
     repository: RepositoryLink | None = None,
     replaces_server_key: bool = False,
     addresses: Sequence[ReplicaEndpoints] = (),
+    abandoned_fork_versions: tuple[int, ...] | None = None,
 ) -> list[bytes]:
     """Return the successors of `committed.state`. They never pass through etcd, so they have no size limit.
 
@@ -81,7 +84,8 @@ def create_restore_entries(
     state, entries = committed.state, []
     bodies: list[EntryBody] = [FormatUpgrade(LOG_FORMAT)] if state.log_format < LOG_FORMAT else []
     bodies.append(change_rollout(state.rollout, 0.0, {}, False, RESTORE_REASON))
-    bodies.append(_create_restore(committed, kind, known_version, repository, replaces_server_key, addresses))
+    restore = _create_restore(committed, kind, known_version, repository, replaces_server_key, addresses)
+    bodies.append(replace(restore, abandoned_fork_versions=abandoned_fork_versions))
     for body in bodies:
         entries.append(data := create_entry(state, body, unix_time))
         state = apply_entry(state, decode_entry(data), hash_entry(data))

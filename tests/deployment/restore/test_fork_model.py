@@ -15,6 +15,7 @@ from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, rule, run_state_machine_as_test
 
 from fleetgrad.deployment.restore import staging
+from fleetgrad.deployment.restore.takeover import start_epoch
 from fleetgrad.errors import InputError
 from fleetgrad.repository.errors import FencedError
 from fleetgrad.repository.forks import write_fork_record
@@ -79,7 +80,6 @@ class ForkMachine(RuleBasedStateMachine):
         restore = partial(self.cluster.restore_backup, self.backups[-1 - index % len(self.backups)])
         try:
             if has_outage:
-                shift_fork_clock(self.monkeypatch, 3600)  # otherwise the result depends on this test's speed
                 with suspend_repository(self.cluster):
                     report = restore("--fork")
                 self.fork_urls.append(report["repository"])
@@ -129,12 +129,50 @@ def test_every_restore_has_or_names_every_confirmed_change(tmp_path_factory, mon
     assert outcomes == set(itertools.product([False, True], repeat=2))
 
 
-@pytest.mark.xfail(raises=pytest.fail.Exception, strict=True, reason="ci-2 (0.8.0)")
-def test_takeover_is_refused_after_a_second_fork_whose_clock_is_behind(tmp_path, monkeypatch):
+def create_fork_with_a_late_clock(tmp_path, monkeypatch, *options):
+    """Abandon one fork, and create a second whose version is below the repository's."""
     machine = ForkMachine(tmp_path, monkeypatch, set())
     machine.restore_backup(0, has_outage=True, abandons_forks=False)
     machine.take_over(abandons_forks=True)
+    cluster = machine.cluster
     shift_fork_clock(monkeypatch, -7200)
+    with suspend_repository(cluster):
+        report = cluster.restore_backup(machine.backups[0], "--fork", *options)
+    assert report["version"] < machine.max_version
+    return cluster, report
+
+
+def publish_fork_record(cluster, report):
+    [fork] = cluster.archive.state.forks
+    write_fork_record(open_store(fork.url), fork, report["repository"])
+    shutil.rmtree(cluster.root / "state")
+
+
+@pytest.mark.parametrize("is_record_local", [False, True])
+def test_takeover_is_refused_after_a_second_fork_whose_clock_is_behind(
+    tmp_path, monkeypatch, is_record_local
+):
+    """ci-2 (0.8.0)."""
+    cluster, report = create_fork_with_a_late_clock(tmp_path, monkeypatch)
+    if not is_record_local:
+        publish_fork_record(cluster, report)
+    with pytest.raises(InputError, match=f"repository={report['repository']};.*pass --abandon-forks"):
+        cluster.take_over()
+    cluster.take_over("--abandon-forks")
+    cluster.take_over()
+
+
+def test_takeover_refuses_the_server_key_that_a_fork_with_a_late_clock_replaced(tmp_path, monkeypatch):
+    cluster, report = create_fork_with_a_late_clock(tmp_path, monkeypatch, "--replace-server-key")
+    publish_fork_record(cluster, report)
+    with pytest.raises(InputError, match="replaced this server key"):
+        cluster.take_over("--abandon-forks")
+
+
+def test_takeover_of_release_0_8_0_has_abandoned_the_forks_below_its_version(tmp_path, monkeypatch):
+    machine = ForkMachine(tmp_path, monkeypatch, set())
     machine.restore_backup(0, has_outage=True, abandons_forks=False)
-    with pytest.raises(InputError, match="pass --abandon-forks"):
-        machine.cluster.take_over()
+    with monkeypatch.context() as patch:
+        patch.setattr(staging, "start_epoch", lambda *arguments: start_epoch(*arguments[:-1]))
+        machine.take_over(abandons_forks=True)
+    machine.take_over(abandons_forks=False)

@@ -57,6 +57,20 @@ def _estimate_unknown_version(known_version: int) -> int:
     return clock_version if clock_version > min_version else min_version + secrets.randbelow(_MAX_RANDOM_GAP)
 
 
+def _select_new_forks(archive: Archive, forks: list[ForkRecord]) -> list[ForkRecord]:
+    """Return the `forks` that no restore of this log has abandoned.
+
+    A fork's version follows its machine's clock, so a takeover lists those that it abandons. A restore
+    without that list abandons all up to its own version: it is itself a fork, or is from release 0.8.0.
+    """
+    for entry in archive.iterate_admin_entries(Restore):
+        if isinstance(body := entry.body, Restore):
+            if body.abandoned_fork_versions is None:
+                return [fork for fork in forks if fork.version > body.step.version]
+            forks = [fork for fork in forks if fork.version not in body.abandoned_fork_versions]
+    return forks
+
+
 @contextlib.contextmanager
 def reserve_archive_path(directory: Path) -> Iterator[Path]:
     """Yield an absent path beside the cluster's `directory`. Remove what a killed restore left there."""
@@ -143,12 +157,13 @@ class StagedRestore:
         if request.replaces_server_key and request.kind is not RestoreKind.TEST and archive.state.keys:
             self.warnings.append("no device follows to the new server key until `fleetgrad keys replace`")
         self._known_version = request.min_version
-        version = archive.state.version
-        local_forks = [fork for fork in list_earlier_restores(public_keys) if fork.version > version]
-        for fork in {fork.version: fork for fork in (*local_forks, *source.forks)}.values():
-            if fork.replaces_server_key and keeps_key and fork.version > version:
+        new_forks = _select_new_forks(archive, [*list_earlier_restores(public_keys), *source.forks])
+        self._new_fork_versions = tuple(sorted({fork.version for fork in new_forks}))
+        for fork in {fork.version: fork for fork in (*new_forks, *source.forks)}.values():
+            is_new = fork.version in self._new_fork_versions
+            if fork.replaces_server_key and keeps_key and is_new:
                 raise create_replaced_key_error(fork.version)
-            if request.kind is RestoreKind.TAKEOVER and fork.version > version and not request.abandons_forks:
+            if request.kind is RestoreKind.TAKEOVER and is_new and not request.abandons_forks:
                 raise InputError(
                     f"a fork continues this log from version={fork.version}, and its confirmed changes "
                     f"are only in repository={fork.repository}; restore from that, or stop the fork and "
@@ -214,7 +229,16 @@ class StagedRestore:
             )
         private_key = self._secrets.server_private_key
         directory = get_owner_directory(self._request.directory, addresses)
-        start_epoch(repository, self._archive, fence, private_key, self._known_version, directory, addresses)
+        start_epoch(
+            repository,
+            self._archive,
+            fence,
+            private_key,
+            self._known_version,
+            directory,
+            addresses,
+            self._new_fork_versions,
+        )
 
     def _start_new_log(self) -> None:
         """Detach the log from its repository, so that the cluster gets a new one."""

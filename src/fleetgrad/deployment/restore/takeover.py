@@ -37,11 +37,14 @@ def start_epoch(
     known_version: int = 0,
     cluster_directory: str = "",
     addresses: Sequence[ReplicaEndpoints] = (),
+    abandoned_fork_versions: tuple[int, ...] | None = None,
 ) -> None:
     """Append the restore's entries to `archive` and to `repository`. Raises `FencedError`."""
     now = time.time()
     link = repository.create_link(fence.epoch, server_private_key, now, cluster_directory)
     archive.append_entries(
-        create_restore_entries(archive, RestoreKind.TAKEOVER, now, known_version, link, addresses=addresses)
+        create_restore_entries(
+            archive, RestoreKind.TAKEOVER, now, known_version, link, False, addresses, abandoned_fork_versions
+        )
     )
     create_uploader(archive, repository, fence.epoch, fence.deployment).upload_log(archive)
