@@ -38,7 +38,7 @@ Stops and leases are decided at step 6, with the same code as before.
 | `test_model_schedules.py`: the real ticket classes under lost, late and repeated messages, restarts and every other fault of the model | No violation |
 | The same with a result that covers later tickets, or with one ID for all runs | The checker reports `latest_version` for both. With random delays alone it rarely did, so the model also delivers old results just after a request |
 | `test_confirmer.py`: real socket pairs, a paused proposer, restarts, and an entry before each call | Passes |
-| `test_live_faults.py`: two workers, with and without 40 ms between replicas. SIGSTOP of each process, of the proposer between its transaction and its results, partitions, and SIGKILL of the proposer | No violation in seven runs of 12 faults |
+| `test_live_faults.py`: two workers, with and without 40 ms between replicas. SIGSTOP of each process, of the proposer between its transaction and its results, partitions, and SIGKILL of the proposer | No violation in nine runs of 12 faults |
 
 ## Result
 
