@@ -88,6 +88,12 @@ def test_honest_fleet_within_the_ranges_raises_no_coverage_alert():
     assert simulate_scenario(scenario, 1).report.mean_diagnostics["range_error"] < 0.1
 
 
+@pytest.mark.parametrize(("step_index", "expected"), [(0, "unknown"), (29, "unknown"), (30, "covered")])
+def test_simulator_that_is_declared_exact_is_not_covered_before_the_fleet_has_voted(step_index, expected):
+    state = OptimizerState(step_index, 0, 0, 0)
+    assert create_coverage_report(GroupedTask(gains=(0.5, 0.5)), state).coverage == expected
+
+
 def test_changed_ranges_discard_the_calibration():
     space, task = ParameterSpace(ParameterTask()), ParameterTask(mass=(1.0, 3.0))
     calibration = encode_calibration(space, create_initial_calibration(space))

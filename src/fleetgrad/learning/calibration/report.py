@@ -15,7 +15,7 @@ _MARGINS = {
     "covered": "the margin for a simulator that covers the fleet",
     "ranges_off": "the lower margin for a calibrated simulator; correct the ranges that are off",
     "model_error": "the lower margin for an overruled simulator; correct its ranges or its dynamics",
-    "unknown": f"not known before {_MIN_UPDATE_COUNT} steps have calibrated these ranges",
+    "unknown": f"not known before {_MIN_UPDATE_COUNT} steps have compared this simulator with the fleet",
     "not_calibrated": f"not known: the task has over {MAX_PARAMETER_COUNT} ranges, or accepts no others",
     "no_ranges": "none, because the simulator has no ranges and is not declared exact",
 }
@@ -56,7 +56,7 @@ def create_coverage_report(task: object, optimizer_state: OptimizerState) -> Cov
     elif (correction or 0) > MAX_QUIET_CORRECTION:
         coverage = "model_error"
     elif not space.declared_deviations.any():
-        coverage = "covered"
+        coverage = "covered" if optimizer_state.step_index >= _MIN_UPDATE_COUNT else "unknown"
     elif not is_calibratable(task, space):
         coverage = "not_calibrated"
     else:
