@@ -13,7 +13,9 @@ from fleetgrad.cli import agents
 from fleetgrad.coordinator.entries import LabelShare
 from fleetgrad.coordinator.rollout import MAX_LABEL_SHARE_COUNT, change_rollout, find_share
 from fleetgrad.errors import InputError
+from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin import api
+from fleetgrad.server.admin.changes import conflicts
 from fleetgrad.server.admin.service import AdminService
 from fleetgrad.server.archiver.derived_tables import find_any_mismatch
 from fleetgrad.storage.archive import Archive
@@ -99,6 +101,24 @@ def test_abandoned_enrolment_does_not_move_a_device_out_of_a_later_exclusion(clu
     cluster.run_command("rollout", "set", "0", "--label", "site=north")
     with pytest.raises(InputError, match="would undo the concurrent rollout"):
         cluster.answer_request(request)
+
+
+@pytest.mark.parametrize("command_count", [1, 5])
+def test_enrolment_reads_no_new_device_for_a_concurrent_rollout(cluster, monkeypatch, command_count):
+    """scale-2 (0.8.0): each such command added a pass over every later batch."""
+    path = cluster.write_devices({"b": "east", "c": "north", "d": "south"})
+    request = cluster.interrupt_command("agents", "enrol", path, "--replace-keys", is_committed=False)
+    for index in range(command_count):
+        cluster.run_command("rollout", "set", 0.1 * (index + 1))
+    read_ids, find_devices = [], conflicts.find_devices_by_id
+
+    def record_lookup(archive, agent_ids):
+        read_ids.extend(agent_ids := list(agent_ids))
+        return find_devices(archive, agent_ids)
+
+    monkeypatch.setattr(conflicts, "find_devices_by_id", record_lookup)
+    assert cluster.answer_request(request).device_count == 3
+    assert read_ids == [compute_agent_id("b")]
 
 
 @pytest.mark.parametrize(

@@ -4,7 +4,7 @@ A request can arrive at any time after it was sent, even after its command was i
 pause, revocation or quarantine undoes nothing, and is never refused.
 """
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 from itertools import islice
 from typing import get_args
 
@@ -26,12 +26,15 @@ from fleetgrad.coordinator.entries import (
 )
 from fleetgrad.coordinator.rollout import find_share, raises_share
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.changes.barriers import find_subject
+from fleetgrad.server.admin.changes.devices import compute_agent_ids
 from fleetgrad.server.admin.queries.device_queries import find_devices_by_id
 from fleetgrad.server.admin.queries.log_queries import describe_entry
 from fleetgrad.storage.archive import Archive
+
+_LabelChanges = list[tuple[dict[str, str], dict[str, str]]]
+"""The distinct pairs of old and new labels among an entry's devices that are already enrolled."""
 
 
 def is_stop(request: api.WriteRequest) -> bool:
@@ -62,16 +65,30 @@ def _is_lower_share(archive: Archive, request: api.SetRollout) -> bool:
     )
 
 
-def _is_stopped_device_relabelled(archive: Archive, enrolment: Enrolment, rollout: Rollout | None) -> bool:
+def _list_label_changes(archive: Archive, enrolment: Enrolment) -> _LabelChanges:
+    """A new device costs only a lookup in the index."""
+    agent_ids = compute_agent_ids([device.name for device in enrolment.devices])
+    indexes = archive.agents.find_agent_indexes(agent_ids).nonzero()[0]
+    labels = {int(agent_ids[index]): enrolment.devices[index].labels for index in indexes.tolist()}
+    pairs = ((record.labels, labels[i]) for i, record in find_devices_by_id(archive, labels).items())
+    return list({(tuple(old.items()), tuple(new.items())): (old, new) for old, new in pairs}.values())
+
+
+def _is_stopped_device_relabelled(label_changes: _LabelChanges, rollout: Rollout | None) -> bool:
     """Return whether new labels give a positive share to an enrolled device whose share is 0."""
-    agent_ids = (
-        compute_agent_id(d.name) for d in enrolment.devices if find_share(rollout, d.labels).fraction
+    return any(
+        find_share(rollout, new).fraction and not find_share(rollout, old).fraction
+        for old, new in label_changes
     )
-    records = find_devices_by_id(archive, agent_ids).values()
-    return any(not find_share(rollout, record.labels).fraction for record in records)
 
 
-def _is_undone(archive: Archive, request: api.WriteRequest, body: EntryBody, unseen_body: EntryBody) -> bool:
+def _is_undone(
+    archive: Archive,
+    request: api.WriteRequest,
+    body: EntryBody,
+    unseen_body: EntryBody,
+    label_changes: _LabelChanges,
+) -> bool:
     if isinstance(request, api.AdvanceRamp) or (
         isinstance(unseen_body, RolloutEntry) and unseen_body.is_ramp_step
     ):
@@ -85,10 +102,10 @@ def _is_undone(archive: Archive, request: api.WriteRequest, body: EntryBody, uns
             return True
         case Rollback(source_version), Promotion(policy):
             return source_version < policy.source_version
-        case Enrolment() as enrolment, Rollout() as rollout:
-            return _is_stopped_device_relabelled(archive, enrolment, rollout)
-        case Enrolment() as enrolment, RolloutCommand():
-            return _is_stopped_device_relabelled(archive, enrolment, archive.state.rollout)
+        case Enrolment(), Rollout() as rollout:
+            return _is_stopped_device_relabelled(label_changes, rollout)
+        case Enrolment(), RolloutCommand():
+            return _is_stopped_device_relabelled(label_changes, archive.state.rollout)
         case OperatorPause(reason=""), OperatorPause(reason=reason):
             return bool(reason)
         case Quarantine(released_indexes, is_release=True), Quarantine(agent_indexes, is_release=False):
@@ -100,10 +117,13 @@ def _is_undone(archive: Archive, request: api.WriteRequest, body: EntryBody, uns
 
 
 def check_conflicts(
-    archive: Archive, request: api.WriteRequest, body: EntryBody, concurrent_entries: Iterable[Entry]
+    archive: Archive, request: api.WriteRequest, body: EntryBody, concurrent_entries: Sequence[Entry]
 ) -> None:
     """Raises InputError if `body`, the result of `request`, would undo one of `concurrent_entries`."""
     subject = find_subject(body)
+    label_changes = (
+        _list_label_changes(archive, body) if isinstance(body, Enrolment) and concurrent_entries else []
+    )
     for entry in concurrent_entries:
         are_barriers = isinstance(body, JobPart) and isinstance(entry.body, JobPart)
         if subject and subject is find_subject(entry.body) and not are_barriers:
@@ -111,7 +131,7 @@ def check_conflicts(
                 f"this command would undo a concurrent command on the {subject.name.lower()}, at "
                 f"index={entry.index}; read `fleetgrad training audit` before you repeat it"
             )
-        if _is_undone(archive, request, body, entry.body):
+        if _is_undone(archive, request, body, entry.body, label_changes):
             description = describe_entry(archive, entry)
             raise InputError(
                 f"this command would undo the concurrent {description.action} entry at index={entry.index} "
