@@ -6,6 +6,8 @@ Found by a model tester. The cluster was lost during a move. The refused takeove
 
 **Fix.** Such a fork first reads on in the repositories that this part names, and is refused, with the URL, if it reaches their end and they accept writes. The takeover's error advises a fork only if the previous repository and the backups are lost.
 
-**Cost.** None. After several moves, a short prefix may name only a repository that has been deleted. That fork still succeeds, with its warning.
+**Second fix.** After several moves, a short prefix named only a deleted repository, and the fork still succeeded. A move now writes the previous link into the new repository, before its entry commits, and a fork follows those links.
 
-**Test.** `test_half_filled_repository_is_forked_only_if_the_previous_one_is_lost` in tests/deployment/restore/test_moves.py.
+**Cost.** One encrypted object for each move. A repository that release 0.8.0 created lacks it, so only its prefix is followed.
+
+**Test.** `test_fork_finds_the_previous_repository_that_a_short_prefix_does_not_name` and `test_half_filled_repository_is_forked_only_if_the_previous_one_is_lost` in tests/deployment/restore/test_moves.py.

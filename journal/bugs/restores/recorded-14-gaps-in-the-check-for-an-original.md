@@ -12,3 +12,7 @@ taken. The item's undetectable disk rollbacks are outside the fault model, and r
 **Test.** `tests/cluster/test_running_original.py`, cases `hosts` and `rotated_source`.
 
 **Cost.** An unrelated TLS server at one of these addresses needs `--allow-running-original`.
+
+**Review for 0.9.0: the remainder is outside the fault model.** The brief's replicas crash or lose their disks. One that resumes from an earlier memory snapshot instead retracts its acknowledgements and keeps voting,
+which no protocol with a majority of three tolerates: with the entry's other holder cut off, it forms a quorum that lacks the entry. Its memory and disk equal those of a replica that was only paused, and a clock's jump follows both.
+A hypervisor's generation ID tells the two apart, but etcd votes as soon as it runs, so only etcd itself could check it in time. No fix was built.

@@ -362,6 +362,8 @@ class Restore(Rollback, frozen=True, tag="restore"):
     """The restored cluster's replicas, which devices learn from it. Release 0.8.0 recorded none."""
     abandoned_fork_versions: tuple[int, ...] | None = None
     """Of the forks that a takeover found. None for any other restore, and in release 0.8.0."""
+    earlier_repositories: tuple[RepositoryLink, ...] = ()
+    """Wrapped by the restore's new server key, if the log has no `State.keys` to keep the old one."""
 
 
 class Reconfiguration(_Record, frozen=True, tag="reconfiguration"):

@@ -71,6 +71,7 @@ def create_restore_entries(
     replaces_server_key: bool = False,
     addresses: Sequence[ReplicaEndpoints] = (),
     abandoned_fork_versions: tuple[int, ...] | None = None,
+    earlier_repositories: tuple[RepositoryLink, ...] = (),
 ) -> list[bytes]:
     """Return the successors of `committed.state`. They never pass through etcd, so they have no size limit.
 
@@ -85,7 +86,13 @@ def create_restore_entries(
     bodies: list[EntryBody] = [FormatUpgrade(LOG_FORMAT)] if state.log_format < LOG_FORMAT else []
     bodies.append(change_rollout(state.rollout, 0.0, {}, False, RESTORE_REASON))
     restore = _create_restore(committed, kind, known_version, repository, replaces_server_key, addresses)
-    bodies.append(replace(restore, abandoned_fork_versions=abandoned_fork_versions))
+    bodies.append(
+        replace(
+            restore,
+            abandoned_fork_versions=abandoned_fork_versions,
+            earlier_repositories=earlier_repositories,
+        )
+    )
     for body in bodies:
         entries.append(data := create_entry(state, body, unix_time))
         state = apply_entry(state, decode_entry(data), hash_entry(data))

@@ -9,10 +9,12 @@ import hashlib
 from collections.abc import Iterable
 from pathlib import Path
 
+from msgspec.structs import replace
 from nacl.exceptions import CryptoError
 from nacl.public import PrivateKey, PublicKey, SealedBox
 from nacl.secret import Aead
 
+from fleetgrad.coordinator.entries import RepositoryLink
 from fleetgrad.errors import InputError
 
 
@@ -79,3 +81,9 @@ def unwrap_data_key(wrapped_data_key: bytes, server_private_keys: Iterable[bytes
         with contextlib.suppress(CryptoError):
             return _create_wrapper(private_key).decrypt(wrapped_data_key)
     raise InputError(f"repository={url} belongs to a cluster with another server key")
+
+
+def rewrap_link(link: RepositoryLink, old_keys: Iterable[bytes], new_key: bytes) -> RepositoryLink:
+    """Return `link` with its data key wrapped by the server key `new_key`, instead of one of `old_keys`."""
+    data_key = unwrap_data_key(link.wrapped_data_key, old_keys, link.url)
+    return replace(link, wrapped_data_key=wrap_data_key(data_key, new_key))

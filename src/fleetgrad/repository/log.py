@@ -39,6 +39,7 @@ _MIN_PREFETCH_COUNT, _MAX_PREFETCH_COUNT, _PREFETCH_BYTES = 16, 64, 2 << 20
 """The object of a round is small, so the store's latency limits the rate of reading an old log."""
 _MAX_DAMAGED_COUNT = 16
 _ABSENT_KEY = f"{LOG_PREFIX}/absent"
+_PREDECESSOR_KEY = "predecessor"
 
 
 def _read_descriptor(store: Store) -> Descriptor:
@@ -142,6 +143,16 @@ class Repository:
             return decrypt_object(data, key, self._data_key)
         except ValueError as error:
             raise DamagedRepositoryError(self.url, key, f"is damaged: {error}") from error
+
+    def write_predecessor(self, link: RepositoryLink) -> None:
+        """Name the repository that has the log while this one has only a prefix."""
+        self.create_blob(_PREDECESSOR_KEY, msgspec.msgpack.encode(link))
+
+    def read_predecessor(self) -> RepositoryLink | None:
+        """Return None for a cluster's first repository, and for one that release 0.8.0 created."""
+        if not self.store.has_object(_PREDECESSOR_KEY):
+            return None
+        return msgspec.msgpack.decode(self.read_blob(_PREDECESSOR_KEY), type=RepositoryLink)
 
     def _find_head_sequence(self) -> int:
         self.check_descriptor()

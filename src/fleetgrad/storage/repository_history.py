@@ -30,6 +30,8 @@ def list_repository_links(archive: Archive) -> list[RepositoryLink]:
     for entry in archive.iterate_admin_entries(Genesis, RepositoryChange, Restore):
         if isinstance(entry.body, Genesis | RepositoryChange | Restore) and (link := entry.body.repository):
             links.setdefault(link.repository_id, link)
+        for link in entry.body.earlier_repositories if isinstance(entry.body, Restore) else ():
+            links.setdefault(link.repository_id, link)
     return list(links.values())
 
 

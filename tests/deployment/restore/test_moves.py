@@ -297,3 +297,36 @@ def test_half_filled_repository_is_forked_only_if_the_previous_one_is_lost(clust
             cluster.restore_source(url, "--fork")
         cluster.take_over()
     assert sorted(cluster.read_state()[0]) == (["a"] if is_lost else ["a", "b"])
+
+
+@pytest.mark.parametrize("unfinished_move_count", [1, 2])
+def test_fork_finds_the_previous_repository_that_a_short_prefix_does_not_name(cluster, unfinished_move_count):
+    """backup-6 (0.8.0)."""
+    last_index, first_url = cluster.archive.head_index, cluster.repository_url
+    cluster.move_repository("second")
+    shutil.rmtree(first_url)
+    cluster.enrol_device("b")
+    for number in range(unfinished_move_count):
+        url = commit_move(cluster, f"new-{number}", abandons_current=number > 0)
+        cluster.get_uploader(cluster.archive.state.repository).upload_segment(cluster.archive, last_index)
+    with pytest.raises(InputError, match=f"previous repository={cluster.root / 'second'} is readable"):
+        cluster.restore_source(url, "--fork")
+    cluster.restore_source(cluster.root / "second", "--take-over")
+    assert sorted(cluster.read_state()[0]) == ["a", "b"]
+
+
+@pytest.mark.parametrize("takeover_count", [1, 2])
+def test_new_server_key_without_a_root_key_still_copies_the_pruned_rounds(
+    tmp_path, monkeypatch, takeover_count
+):
+    """tools-8 (0.8.0)."""
+    monkeypatch.setattr("fleetgrad.deployment.creation.create_first_keys", lambda *_: None)
+    cluster = MovingCluster(tmp_path, monkeypatch)
+    cluster.enrol_device("a")
+    cluster.commit_rounds()
+    assert cluster.prune_archive()
+    cluster.move_repository("new")
+    for _ in range(takeover_count):
+        cluster.restore_source(cluster.root / "new", "--take-over", "--replace-server-key")
+    cluster.copy_history()
+    assert cluster.verify_repository(cluster.root / "new")["has_whole_history"]

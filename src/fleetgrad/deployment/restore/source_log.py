@@ -2,6 +2,7 @@
 
 import contextlib
 import sys
+from collections.abc import Iterator
 
 from fleetgrad.coordinator.entries import RestoreKind
 from fleetgrad.deployment.restore.request import RestoreRequest
@@ -91,18 +92,28 @@ class SourceLog:
             download_log(previous, archive)  # it refuses the log of a cluster that a takeover has replaced
             self.open_predecessor = previous, closure
 
-    def _extend_unfilled_log(self) -> None:
-        """Give a fork what the repositories that the prefix names still have. Refuse it if that is all."""
-        if link := self._archive.state.repository:
+    def _iterate_predecessors(self, repository: Repository) -> Iterator[Repository]:
+        """Yield them newest first. Each may be unfilled too, if its move was abandoned."""
+        with contextlib.suppress(RepositoryError):
+            while link := repository.read_predecessor():
+                yield (repository := self._keys.open_repository(link, self._archive.state))
+
+    def _extend_unfilled_log(self, repository: Repository) -> None:
+        """Give a fork what the earlier repositories still have. Refuse it if that is all.
+
+        Release 0.8.0 recorded no predecessor, so the last attempt follows the link that the prefix has.
+        """
+        for predecessor in (*self._iterate_predecessors(repository), None):
             try:
-                self._follow_links(None)
+                self._follow_links(predecessor)
             except RepositoryError:
-                return
+                continue
             if not self._find_write_error():
                 raise InputError(
-                    f"this repository's first upload did not finish, and the previous repository={link.url} "
-                    "is readable; pass that URL and --take-over instead of --fork"
+                    "this repository's first upload did not finish, and the previous repository="
+                    f"{self.repository.url} is readable; pass that URL and --take-over instead of --fork"
                 )
+            return
 
     def download_entries(self, request: RestoreRequest, first_repository: Repository | None = None) -> None:
         """Refuse a `request.kind` that does not fit what could be read.
@@ -121,8 +132,8 @@ class SourceLog:
                 error.args = (f"{error}. {condition}, --fork continues without the later changes",)
             if not (self._accepts_omission and self._archive.head_index):
                 raise
-            if is_unfilled:
-                self._extend_unfilled_log()
+            if is_unfilled and first_repository:
+                self._extend_unfilled_log(first_repository)
             self.omission = str(error)
             if link := self._archive.state.repository:
                 with contextlib.suppress(RepositoryError):

@@ -13,7 +13,7 @@ from msgspec.structs import replace
 from nacl.public import PrivateKey
 
 from fleetgrad.config.replica import is_loopback_host
-from fleetgrad.coordinator.entries import Restore, RestoreKind
+from fleetgrad.coordinator.entries import RepositoryLink, Restore, RestoreKind
 from fleetgrad.coordinator.job import read_job, read_job_entry
 from fleetgrad.coordinator.restore import MIN_RESTORED_VERSION, create_restore_entries
 from fleetgrad.deployment.addresses import plan_addresses
@@ -29,7 +29,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.repository.errors import RepositoryError
 from fleetgrad.repository.forks import ForkRecord, write_fork_record
-from fleetgrad.repository.keys import unwrap_data_key
+from fleetgrad.repository.keys import rewrap_link, unwrap_data_key
 from fleetgrad.repository.objects import Deployment, Secrets
 from fleetgrad.repository.stores import normalize_url, open_store
 from fleetgrad.server.admin.queries.log_queries import format_time
@@ -37,6 +37,7 @@ from fleetgrad.server.files import create_directory_durably, try_lock_directory
 from fleetgrad.server.repository_setup import get_owner_directory
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.entry_store import GENESIS_INDEX
+from fleetgrad.storage.repository_history import list_repository_links
 from fleetgrad.storage.snapshot_parts import create_uploader
 
 _CLOCK_ORIGIN_UNIX_TIME = 1_735_689_600
@@ -237,8 +238,19 @@ class StagedRestore:
             self._known_version,
             directory,
             addresses,
+            self._rewrap_links(),
             self._new_fork_versions,
         )
+
+    def _rewrap_links(self) -> tuple[RepositoryLink, ...]:
+        """An earlier repository may have the only copy of pruned rounds, so the new key must open it."""
+        if self._keeps_key or self._last_state.keys:
+            return ()
+        links, old_keys = [], self._keys.list_keys(self._last_state)
+        for link in list_repository_links(self._archive):
+            with contextlib.suppress(InputError):  # the old cluster could not open it either
+                links.append(rewrap_link(link, old_keys, self._secrets.server_private_key))
+        return tuple(links)
 
     def _start_new_log(self) -> None:
         """Detach the log from its repository, so that the cluster gets a new one."""

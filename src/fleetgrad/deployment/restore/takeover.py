@@ -9,7 +9,7 @@ import time
 from collections.abc import Sequence
 
 from fleetgrad.config.replica import ReplicaEndpoints
-from fleetgrad.coordinator.entries import RestoreKind
+from fleetgrad.coordinator.entries import RepositoryLink, RestoreKind
 from fleetgrad.coordinator.restore import create_restore_entries
 from fleetgrad.errors import InputError
 from fleetgrad.repository.log import Repository
@@ -37,6 +37,7 @@ def start_epoch(
     known_version: int = 0,
     cluster_directory: str = "",
     addresses: Sequence[ReplicaEndpoints] = (),
+    earlier_repositories: tuple[RepositoryLink, ...] = (),
     abandoned_fork_versions: tuple[int, ...] | None = None,
 ) -> None:
     """Append the restore's entries to `archive` and to `repository`. Raises `FencedError`."""
@@ -44,7 +45,15 @@ def start_epoch(
     link = repository.create_link(fence.epoch, server_private_key, now, cluster_directory)
     archive.append_entries(
         create_restore_entries(
-            archive, RestoreKind.TAKEOVER, now, known_version, link, False, addresses, abandoned_fork_versions
+            archive,
+            RestoreKind.TAKEOVER,
+            now,
+            known_version,
+            link,
+            False,
+            addresses,
+            abandoned_fork_versions,
+            earlier_repositories,
         )
     )
     create_uploader(archive, repository, fence.epoch, fence.deployment).upload_log(archive)

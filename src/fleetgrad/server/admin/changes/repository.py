@@ -11,6 +11,7 @@ from fleetgrad.coordinator.entries import COMMIT_ID_SIZE, RepositoryChange, Repo
 from fleetgrad.coordinator.state import State
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.repository.errors import RepositoryError
+from fleetgrad.repository.keys import rewrap_link
 from fleetgrad.repository.log import open_linked_repository
 from fleetgrad.repository.objects import Secrets
 from fleetgrad.repository.stores import open_store
@@ -53,14 +54,19 @@ def _create_link(config: ReplicaConfig, request: api.CreateRepository, state: St
             with contextlib.suppress(RepositoryError):  # a lost repository is created again
                 if _is_move_pending(config, state):
                     return current  # the new entry abandons the repository for which the move waits
-    return create_cluster_repository(
+    private_key = load_current_key(config, state)
+    link = create_cluster_repository(
         request.url,
         config.credentials_path.parent.parent,
         recovery_public_key,
-        Secrets(load_current_key(config, state)),
+        Secrets(private_key),
         describe_deployment(config.apply_membership(state.membership)),
         seed=f"{config.cluster_id} {request.parent_repository_id} {request.url}".encode(),
     )
+    if current and current.url != link.url:
+        predecessor = rewrap_link(current, list_repository_keys(config, state), private_key)
+        open_linked_repository(open_store(link.url), link, private_key).write_predecessor(predecessor)
+    return link
 
 
 def create_repository_change(
