@@ -10,7 +10,9 @@ import pytest
 
 from fleetgrad.agent.link import Link
 from fleetgrad.coordinator.entries import OperatorPause, Revocation
+from fleetgrad.coordinator.manifest import EXPIRED_DECISION
 from fleetgrad.protocol.messages import OutcomeCode, RefusalReason
+from fleetgrad.storage.decision_store import DecisionStore
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
 
 
@@ -254,3 +256,17 @@ def test_altered_and_foreign_datagrams_change_nothing():
 
     controller.deliver_reply = deliver_altered_copies
     world.run_until(lambda: controller.count_applied() >= 2, HOUR)
+
+
+def test_retry_of_an_expired_submission_gets_expired(monkeypatch):
+    """listed-3."""
+    world = World()
+    controller = Controller(world)
+    world.run_until(lambda: controller.agent.unresolved_count, HOUR)
+    controller.stop_agent()
+    world.run_for(HOUR)
+    assert [code for _, code, _ in controller.read_decisions()] == [OutcomeCode.APPLIED]
+    monkeypatch.setattr(DecisionStore, "find_decision", lambda *_: EXPIRED_DECISION)
+    controller.start_agent()
+    world.run_until(controller.count_outcomes, HOUR)
+    assert set(controller.count_outcomes()) == {OutcomeCode.EXPIRED}

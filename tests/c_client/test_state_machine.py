@@ -11,13 +11,14 @@ import pytest
 from fleetgrad.agent.controller import Agent
 from fleetgrad.agent.identity import write_identity
 from fleetgrad.coordinator.entries import Revocation
-from fleetgrad.coordinator.manifest import decode_manifest_table
+from fleetgrad.coordinator.manifest import EXPIRED_DECISION, decode_manifest_table
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rollout import create_rollout
 from fleetgrad.coordinator.stops import PolicyGroup
 from fleetgrad.protocol.codec import decode_reply, decode_request, encode_request
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import LEASE_SECONDS, Fetch, OutcomeCode, RefusalReason, Submission
+from fleetgrad.storage.decision_store import DecisionStore
 from tests.agent.harness import HOUR, SMALL_SPEC, MemoryStore, World, refuse_sections
 from tests.agent.test_stable_sync import create_world, promote_version
 from tests.c_client.harness import (
@@ -326,3 +327,20 @@ def test_device_that_waits_for_an_outcome_learns_of_a_promotion_within_300_secon
         world.run_for(1)
         serve_operation(machine, world, "wait")
     assert not machine.lease_seconds
+
+
+def test_retry_of_an_expired_submission_gets_expired(start_machine, monkeypatch):
+    """listed-3."""
+    world = World(SMALL_SPEC, log_format=2, round_seconds=10, min_window_rounds=8)
+    world.run_for(100)
+    ScriptedGateway(world)
+    machine = start_machine(world)
+    for name in ("fetch", "probe", "gradient"):
+        serve_operation(machine, world, name)
+    world.run_for(100)
+    world.commit_entry(create_rollback(world.archive, 0, "test"))
+    monkeypatch.setattr(DecisionStore, "find_decision", lambda *_: EXPIRED_DECISION)
+    for _ in range(60):
+        world.run_for(1)
+        serve_operation(machine, world, "wait")
+    assert machine.outcome_code == OutcomeCode.EXPIRED

@@ -64,6 +64,8 @@ def test_expiry_is_accepted_only_from_its_first_possible_round(name):
         pytest.param(6, LAST_VERSION, [CONFLICT], [COMMITTED], id="number above every decided one"),
         pytest.param(0, 0, [STALE], [COMMITTED], id="number below every decided one"),
         pytest.param(3, LAST_VERSION, [STALE], [COMMITTED], id="base version that is not stale"),
+        pytest.param(3, LAST_VERSION, [OutcomeCode.EXPIRED], [COMMITTED], id="expired with a recent base"),
+        pytest.param(6, 0, [OutcomeCode.EXPIRED], [COMMITTED], id="expired above every decided number"),
         pytest.param(1, 0, [CONFLICT], [FINAL], id="conflict for the applied bytes"),
         pytest.param(3, LAST_VERSION, [CONFLICT, PENDING], [FINAL], id="pending after the refusal"),
         pytest.param(1, 0, [OutcomeCode.REVOKED], [FINAL], id="revoked without a revocation"),

@@ -10,7 +10,7 @@ from tests.coordinator.harness import Coordinator
 
 
 def test_metrics_have_every_outcome_that_a_round_can_commit():
-    gateway_codes = {OutcomeCode.CONFLICT, OutcomeCode.REVOKED}
+    gateway_codes = {OutcomeCode.CONFLICT, OutcomeCode.REVOKED, OutcomeCode.EXPIRED}
     codes = {code for code in OutcomeCode if code.is_terminal} - gateway_codes
     assert set(OUTCOMES) == {"quarantined", *map(format_outcome, codes)}
 

@@ -202,6 +202,8 @@ def test_old_device_is_refused_and_catches_up_without_the_repository(log):
         coordinator.gateways = [Gateway(reader, SERVER_PRIVATE_KEY)]
         assert client.query(submission).code == OutcomeCode.UNKNOWN
         assert client.submit(submission).code == OutcomeCode.STALE
+        reply = client.request(submission=submission, has_sections=True, accepts_expired=True)[0]
+        assert reply.outcomes[0].code == OutcomeCode.EXPIRED  # listed-3
         assert client.submit(client.create_submission(sequence=1)).code == OutcomeCode.CONFLICT
         assert coordinator.list_candidates() == []
         for fetch in (Fetch(1), Fetch(1, 2)):

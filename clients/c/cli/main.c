@@ -205,7 +205,7 @@ static int run_fetch(command_request *request, const command_options *options) {
 
 static void print_outcome(const fg_outcome *outcome, uint64_t base_version) {
     static const char *const names[] = {"APPLIED",  "STALE",     "FILTERED", "SUPERSEDED",
-                                        "CONFLICT", "MALFORMED", "REVOKED"};
+                                        "CONFLICT", "MALFORMED", "REVOKED",  "EXPIRED"};
     printf("{\"sequence\": %" PRIu32 ", \"base_version\": %" PRIu64
            ", \"outcome\": \"%s\", \"version\": %" PRIu64 "}\n",
            outcome->sequence, base_version, names[outcome->code - FG_OUTCOME_APPLIED], outcome->value);

@@ -137,6 +137,7 @@ typedef enum {
     FG_OUTCOME_CONFLICT,
     FG_OUTCOME_MALFORMED,
     FG_OUTCOME_REVOKED,
+    FG_OUTCOME_EXPIRED, /* It can no longer be applied, but may once have been. Needs accepts_expired. */
     FG_OUTCOME_PENDING = 16, /* Lower codes are terminal. */
     FG_OUTCOME_PAUSED,
     FG_OUTCOME_OVERLOADED,
@@ -225,6 +226,7 @@ typedef struct {
     bool is_poll;             /* Needs has_sections, and no fetch, submission, query or recovery. */
     bool requests_addresses; /* Only in a poll. Pad it to 96 sealed bytes more than the list has. */
     const fg_root *root;     /* In the section list of a fetch: the root that the device trusts, or NULL. */
+    bool accepts_expired;    /* In the section list of a submission: FG_OUTCOME_EXPIRED is understood. */
 } fg_request;
 
 typedef struct {

@@ -87,6 +87,7 @@ static void fill_header(fg_client *client, fg_operation operation, fg_request *r
     request->is_poll &= request->has_sections;
     request->stop_token = client->confirmed_token;
     request->root = request->fetch.part_count ? client->config.root : NULL;
+    request->accepts_expired = request->submission != NULL;
 }
 
 static fg_status seal_request(fg_client *client, fg_request *request, const fg_sent_request *sent,
@@ -96,6 +97,10 @@ static fg_status seal_request(fg_client *client, fg_request *request, const fg_s
     fg_status status = fg_encode_request(client->config.model, request, plaintext, &size);
     if (status == FG_TOO_LARGE) {
         request->stop_token.size = 0;
+        status = fg_encode_request(client->config.model, request, plaintext, &size);
+    }
+    if (status == FG_TOO_LARGE) {
+        request->accepts_expired = false;
         status = fg_encode_request(client->config.model, request, plaintext, &size);
     }
     if (status != FG_OK)

@@ -8,6 +8,7 @@ enum {
     ADDRESS_SUMMARY_SECTION = 3,
     ADDRESS_LIST_SECTION = 4,
     ROOT_SECTION = 5,
+    ACCEPTS_EXPIRED_SECTION = 6,
     POLL_REPLY_STATUS = 128
 };
 enum {
@@ -61,7 +62,8 @@ fg_query fg_create_query(const fg_submission *submission) {
 
 static void write_sections(fg_writer *writer, const fg_request *request) {
     const fg_stop_token *token = &request->stop_token;
-    fg_write_integer(writer, (token->size ? 1u : 0u) + request->requests_addresses + (request->root ? 1u : 0u), 1);
+    unsigned empty_section_count = (unsigned)request->requests_addresses + request->accepts_expired;
+    fg_write_integer(writer, (token->size ? 1u : 0u) + (request->root ? 1u : 0u) + empty_section_count, 1);
     if (token->size) {
         fg_write_integer(writer, STOP_TOKEN_SECTION, 1);
         fg_write_integer(writer, token->size, 2);
@@ -78,6 +80,10 @@ static void write_sections(fg_writer *writer, const fg_request *request) {
         fg_write_integer(writer, ROOT_SECTION, 1);
         fg_write_integer(writer, FG_FINGERPRINT_SIZE, 2);
         fg_write_bytes(writer, hash, FG_FINGERPRINT_SIZE);
+    }
+    if (request->accepts_expired) {
+        fg_write_integer(writer, ACCEPTS_EXPIRED_SECTION, 1);
+        fg_write_integer(writer, 0, 2);
     }
 }
 
@@ -224,7 +230,7 @@ static bool read_outcome(fg_reader *reader, fg_outcome *outcome) {
     outcome->sequence = (uint32_t)fg_read_integer(reader, 4);
     outcome->code = (fg_outcome_code)fg_read_integer(reader, 1);
     outcome->value = fg_read_integer(reader, 8);
-    return (outcome->code >= FG_OUTCOME_APPLIED && outcome->code <= FG_OUTCOME_REVOKED) ||
+    return (outcome->code >= FG_OUTCOME_APPLIED && outcome->code <= FG_OUTCOME_EXPIRED) ||
            (outcome->code >= FG_OUTCOME_PENDING && outcome->code <= FG_OUTCOME_UNKNOWN);
 }
 

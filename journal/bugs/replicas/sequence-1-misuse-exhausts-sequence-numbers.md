@@ -17,3 +17,10 @@ Release 0.7.0 kept every number, so the same misuse needed 2^32 submissions.
 | An epoch in each submission's ID | It is the real fix, but changes the wire format and the promise's ID |
 
 Test: `tests/known_issues/test_sequence_numbers.py`.
+
+**Review for 0.9.0: no promise is affected.** Whoever holds a device's key is that device, which is then one of the compromised agents. No submission is applied twice, each refusal is explicit,
+and no other device loses anything. The cost is one enrolment under a new name, for a device that needs a new key anyway.
+
+No rule for merging ranges can prevent it: the ranges must cover every decided number, and each midpoint halves a gap. Only refusing such numbers can.
+A gateway could hold, for a device with 64 ranges, only a number within 4,096 of a range, so that the misuse needed about 1,000,000 submissions. That refusal cannot be terminal, because recording it would split the gap.
+Released firmware retries a number until its outcome is terminal, so an honest device that chose such a number would be blocked for ever. It was not built.

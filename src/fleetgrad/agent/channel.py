@@ -14,7 +14,7 @@ from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.store import Document
 from fleetgrad.protocol.addresses import MAX_ADDRESS_LIST_SIZE
 from fleetgrad.protocol.certificates import CERTIFICATE_MESSAGE_SIZE, CERTIFICATE_TYPE
-from fleetgrad.protocol.codec import DecodeError, decode_reply, encode_request
+from fleetgrad.protocol.codec import EMPTY_SECTION_SIZE, DecodeError, decode_reply, encode_request
 from fleetgrad.protocol.envelope import (
     NONCE_SIZE,
     REQUEST_OVERHEAD,
@@ -258,10 +258,15 @@ class Channel:
         request.has_sections = now >= self._sections_resume_time - _EARLY_POLL_SECONDS * request.is_poll
         request.is_poll &= request.has_sections
         request.requests_addresses = request.is_poll and self.addresses.missing_size > 0
+        request.accepts_expired = False
         plaintext = encode_request(request)
         is_oversized = len(plaintext) + REQUEST_OVERHEAD > MAX_DATAGRAM_SIZE
         if is_oversized or not request.has_sections:
             request.stop_token, request.held_version, request.root_fingerprint = b"", None, b""
+            plaintext = encode_request(request)
+        has_room = len(plaintext) + EMPTY_SECTION_SIZE + REQUEST_OVERHEAD <= MAX_DATAGRAM_SIZE
+        if request.submission is not None and request.has_sections and has_room:
+            request.accepts_expired = True
             plaintext = encode_request(request)
         if request.fetch is None and request.submission is None:
             size = _POLL_SIZE if request.is_poll else _POLL_SIZE_WITHOUT_SECTIONS

@@ -46,7 +46,10 @@ class Outcomes:
         """Return those of the queries, and then that of the submission, which this accepts."""
         outcomes = [self._find_outcome(sender, query.sequence, query.digest) for query in request.queries]
         if request.submission is not None:
-            outcomes.append(self._accept_submission(sender, request.submission))
+            outcome = self._accept_submission(sender, request.submission)
+            if outcome.code is OutcomeCode.EXPIRED and not request.accepts_expired:
+                outcome = Outcome(outcome.sequence, OutcomeCode.STALE)
+            outcomes.append(outcome)
         return tuple(outcomes)
 
     def find_highest_sequence(self, agent_index: int) -> int:
@@ -96,7 +99,7 @@ class Outcomes:
             if base_version is not None:
                 # The decision of a submission that is not stale is retained, so these bytes were not applied.
                 is_stale = base_version < self._committed.state.min_base_version
-                return Outcome(sequence, OutcomeCode.STALE if is_stale else OutcomeCode.CONFLICT)
+                return Outcome(sequence, OutcomeCode.EXPIRED if is_stale else OutcomeCode.CONFLICT)
             decision = None
         if decision is None:
             return Outcome(sequence, OutcomeCode.REVOKED) if sender.is_revoked else None

@@ -43,6 +43,7 @@ _REQUEST_HEADER = struct.Struct("<BI4s8sQBB")
 _FETCH = struct.Struct("<QQHB")
 _DEVICE_STATUS = struct.Struct("<4sB")
 _SECTION_HEADER = struct.Struct("<BH")
+EMPTY_SECTION_SIZE = _SECTION_HEADER.size
 _REPORT_SIZE = 4
 _QUERY = struct.Struct("<I8s")
 QUERY_SIZE = _QUERY.size
@@ -209,6 +210,8 @@ def encode_request(request: Request) -> bytes:
             sections[SectionType.ADDRESS_LIST] = b""
         if request.root_fingerprint:
             sections[SectionType.ROOT] = request.root_fingerprint
+        if request.accepts_expired:
+            sections[SectionType.ACCEPTS_EXPIRED] = b""
         data += _encode_sections(sections)
     if request.settings_digest is not None:
         data += _DEVICE_STATUS.pack(request.settings_digest, request.fault)
@@ -278,6 +281,7 @@ def _decode_request_body(flags: int, query_count: int, body: bytes) -> tuple[Any
         _get_stable_version(sections),
         is_poll and SectionType.ADDRESS_LIST in sections,
         sections.get(SectionType.ROOT, b""),
+        SectionType.ACCEPTS_EXPIRED in sections,
     )
 
 

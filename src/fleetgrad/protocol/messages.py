@@ -47,6 +47,8 @@ class OutcomeCode(IntEnum):
     CONFLICT = 5
     MALFORMED = 6
     REVOKED = 7
+    EXPIRED = 8
+    """It can no longer be applied, and whether it once was is not retained. See `Request.accepts_expired`."""
     PENDING = 16
     PAUSED = 17
     OVERLOADED = 18
@@ -80,6 +82,7 @@ class SectionType(IntEnum):
     ADDRESS_SUMMARY = 3
     ADDRESS_LIST = 4
     ROOT = 5
+    ACCEPTS_EXPIRED = 6
 
 
 class DeviceFault(IntEnum):
@@ -218,6 +221,8 @@ class Request:
     """Only in a poll."""
     root_fingerprint: bytes = b""
     """Of the root that the device trusts. Only in a fetch."""
+    accepts_expired: bool = False
+    """Without it, `submission` gets `STALE` instead of `EXPIRED`, which earlier firmware would ignore."""
 
 
 @dataclass(frozen=True, slots=True)

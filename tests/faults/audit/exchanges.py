@@ -4,7 +4,7 @@ import bisect
 import itertools
 from collections import defaultdict
 
-from tests.faults.audit.log import APPLIED, CONFLICT, PENDING, REVOKED, STALE, UNKNOWN
+from tests.faults.audit.log import APPLIED, CONFLICT, EXPIRED, PENDING, REVOKED, STALE, UNKNOWN
 from tests.faults.audit.records import CLIENT_SKEW_SECONDS
 
 
@@ -62,7 +62,7 @@ def is_expiry_answer(log, name, payload, code, send_time, reply_time):
     decision = log.decisions.get((name, sequence))
     if base_version is None:
         is_allowed = code == UNKNOWN or (code == REVOKED and name in states[-1].revoked_names)
-    elif code == STALE:
+    elif code in (STALE, EXPIRED):
         is_allowed = base_version < states[-1].min_base_version
     else:
         is_allowed = code == CONFLICT and not (decision and decision.digest == digest)

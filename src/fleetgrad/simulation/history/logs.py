@@ -215,7 +215,7 @@ class LogView:
             codes = [OutcomeCode.REVOKED] if agent in self._revoked_agents else []
             if payload.base_version is not None:
                 if payload.base_version <= self._highest_stale_version:
-                    codes.append(OutcomeCode.STALE)
+                    codes += [OutcomeCode.STALE, OutcomeCode.EXPIRED]
                 if decision is None or decision.digest != digest:
                     codes.append(OutcomeCode.CONFLICT)
             for outcome in ((code, 0) for code in codes):
