@@ -1,7 +1,8 @@
 """A bulk load must give the tables of applying each entry in order."""
 
+import _multiprocessing
 import contextlib
-import multiprocessing
+import errno
 from unittest import mock
 
 import numpy as np
@@ -12,6 +13,7 @@ from hypothesis import strategies as st
 from fleetgrad.coordinator.entries import Device, Enrolment, Revocation
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.errors import FleetgradError
+from fleetgrad.process_pool import ProcessPool
 from fleetgrad.repository.errors import DamagedRepositoryError
 from fleetgrad.server.archiver.verification import verify_archive
 from fleetgrad.storage import agent_bulk_load, agent_store
@@ -88,11 +90,29 @@ def test_child_processes_give_the_same_tables(parallel_archives):
     assert read_tables(actual) == read_tables(expected)
 
 
+def test_children_need_no_semaphore_and_no_working_directory(parallel_archives, monkeypatch, tmp_path):
+    """t-restore-2. Semaphores are files in /dev/shm."""
+    expected, actual = parallel_archives
+    (directory := tmp_path / "deleted").mkdir()
+    with monkeypatch.context() as patch:
+        patch.setattr(_multiprocessing, "SemLock", mock.Mock(side_effect=OSError(errno.ENOSPC, "full")))
+        patch.chdir(directory)
+        directory.rmdir()
+        load_agents(actual)
+    assert read_tables(actual) == read_tables(expected)
+
+
 def test_killed_child_process_fails_the_load(parallel_archives, monkeypatch):
-    other_children, find_masks = multiprocessing.active_children(), agent_bulk_load._find_first_enrolments
+    pools, find_masks = [], agent_bulk_load._find_first_enrolments
+
+    def create_pool(*arguments):
+        pools.append(ProcessPool(*arguments))
+        return pools[0]
+
+    monkeypatch.setattr(agent_bulk_load, "ProcessPool", create_pool)
 
     def kill_children(agent_ids):
-        for child in set(multiprocessing.active_children()) - set(other_children):
+        for child in pools[0].list_processes():
             child.kill()
         return find_masks(agent_ids)
 

@@ -3,13 +3,12 @@
 import contextlib
 import gc
 import logging
-import multiprocessing
 import os
 import sqlite3
 import time
 from collections import deque
 from collections.abc import Callable, Iterator
-from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from functools import partial
 from itertools import islice
 from pathlib import Path
 from typing import TypeVar
@@ -17,6 +16,7 @@ from typing import TypeVar
 from fleetgrad.arrays import count_threads
 from fleetgrad.coordinator.entries import Enrolment, Entry, decode_entry
 from fleetgrad.errors import FleetgradError
+from fleetgrad.process_pool import ProcessPool
 from fleetgrad.server.supervisor.processes import create_parent_death_hook
 from fleetgrad.storage.admin_index import AdminRecord
 from fleetgrad.storage.archive import Archive, open_replica_archive
@@ -51,12 +51,12 @@ class EnrolmentPool:
         """With a positive `niceness`, a stop and the gateways get the CPU first."""
         self._niceness = niceness
         self._process_count = max(count_threads() // 2, 1)
-        self._executor: ProcessPoolExecutor | None = None
+        self._executor: ProcessPool | None = None
         self._byte_count, self._use_time = 0, time.monotonic()
 
     def close(self) -> None:
         if self._executor:
-            self._executor.shutdown(wait=False, cancel_futures=True)
+            self._executor.close()
         self._executor, self._byte_count = None, 0
 
     def _select_records(self, archive: Archive, records: list[AdminRecord]) -> list[AdminRecord]:
@@ -71,16 +71,13 @@ class EnrolmentPool:
     def _iterate_results(
         self, convert: Callable[[Archive, Entry], Result], path: Path, records: list[AdminRecord]
     ) -> Iterator[Result]:
-        executor = self._executor = self._executor or ProcessPoolExecutor(
-            self._process_count,
-            multiprocessing.get_context("spawn"),
-            _start_child,
-            (os.getpid(), self._niceness),
+        executor = self._executor = self._executor or ProcessPool(
+            self._process_count, _TIMEOUT_SECONDS, partial(_start_child, os.getpid(), self._niceness)
         )
-        new_futures = (executor.submit(_convert_record, convert, path, record) for record in records)
+        new_futures = (executor.submit_call(_convert_record, convert, path, record) for record in records)
         futures = deque(islice(new_futures, 8 * self._process_count))
         while futures:
-            result, self._use_time = futures.popleft().result(_TIMEOUT_SECONDS), time.monotonic()
+            result, self._use_time = futures.popleft().result(), time.monotonic()
             futures.extend(islice(new_futures, 1))
             yield result
 
@@ -100,7 +97,7 @@ class EnrolmentPool:
             if record in pending_records:
                 try:
                     result = next(results)
-                except (BrokenExecutor, OSError, sqlite3.Error, FleetgradError) as error:
+                except (OSError, sqlite3.Error, FleetgradError) as error:
                     logger.warning("reading enrolments without child processes: %r", error)
                     pending_records.clear()
                     self.close()

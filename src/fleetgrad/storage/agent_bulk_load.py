@@ -9,14 +9,10 @@ can follow all first enrolments, in their own order, if a revocation omits the i
 """
 
 import contextlib
-import multiprocessing
-import os
-import signal
 import sqlite3
-import threading
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
-from concurrent.futures import BrokenExecutor, Executor, Future, ProcessPoolExecutor
+from concurrent.futures import Future
 from itertools import chain, compress
 from typing import Any, TypeVar
 
@@ -25,7 +21,7 @@ import numpy.typing as npt
 
 from fleetgrad.arrays import IntArray, count_threads
 from fleetgrad.coordinator.entries import Device, Enrolment, Revocation, decode_entry
-from fleetgrad.errors import FleetgradError
+from fleetgrad.process_pool import ProcessPool
 from fleetgrad.protocol.envelope import hash_device_names
 from fleetgrad.storage.admin_index import AdminRecord
 from fleetgrad.storage.agent_store import AgentStore
@@ -39,6 +35,7 @@ Mask = npt.NDArray[np.bool_]
 _BATCH_BYTES = 1 << 20
 _MIN_PARALLEL_BYTES = 1 << 24
 """Loading less is faster than starting the child processes."""
+_TIMEOUT_SECONDS = 300.0
 _TABLES = ("agents", "agent_checksums")
 
 
@@ -67,26 +64,16 @@ def _serialize_new_devices(entries: list[bytes], agent_ids: IntArray, is_new: Ma
         return connection.serialize()
 
 
-def _exit_with_parent() -> None:
-    def wait_for_parent() -> None:
-        if parent := multiprocessing.parent_process():
-            parent.join()
-            os._exit(1)
-
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    threading.Thread(target=wait_for_parent, daemon=True).start()
-
-
 def _map_in_order(
-    executor: Executor | None, function: Callable[..., Result], arguments: Iterable[tuple[Any, ...]]
+    pool: ProcessPool | None, function: Callable[..., Result], arguments: Iterable[tuple[Any, ...]]
 ) -> Iterator[Result]:
     """Unlike `Executor.map`, hold only a bounded count of arguments and results."""
     futures = deque[Future[Result]]()
     for argument in arguments:
-        if executor is None:
+        if pool is None:
             yield function(*argument)
             continue
-        futures.append(executor.submit(function, *argument))
+        futures.append(pool.submit_call(function, *argument))
         if len(futures) > 4 * count_threads():
             yield futures.popleft().result()
     yield from (future.result() for future in futures)
@@ -127,7 +114,7 @@ def _copy_rows(archive: Archive, databases: Iterable[bytes]) -> None:
 
 
 def _insert_new_devices(
-    archive: Archive, records: list[AdminRecord], executor: Executor | None
+    archive: Archive, records: list[AdminRecord], pool: ProcessPool | None
 ) -> dict[AdminRecord, Mask]:
     """Return which devices of each enrolment were new."""
     batches = _split_records(archive, records)
@@ -135,7 +122,7 @@ def _insert_new_devices(
     def read_entries(batch: list[AdminRecord]) -> list[bytes]:
         return list(map(archive.entries.read_admin_entry, batch))
 
-    results = _map_in_order(executor, _compute_agent_ids, zip(map(read_entries, batches)))
+    results = _map_in_order(pool, _compute_agent_ids, zip(map(read_entries, batches)))
     agent_ids = dict(zip(records, chain.from_iterable(results), strict=True))
     masks = dict(zip(records, _find_first_enrolments(list(agent_ids.values())), strict=True))
 
@@ -146,21 +133,14 @@ def _insert_new_devices(
                 yield read_entries(batch), np.concatenate([agent_ids[r] for r in batch]), is_new, last_index
                 last_index += int(is_new.sum())
 
-    _copy_rows(archive, _map_in_order(executor, _serialize_new_devices, iterate_arguments()))
+    _copy_rows(archive, _map_in_order(pool, _serialize_new_devices, iterate_arguments()))
     return masks
 
 
-@contextlib.contextmanager
-def _start_processes(byte_count: int) -> Iterator[Executor | None]:
+def _start_processes(byte_count: int) -> contextlib.AbstractContextManager[ProcessPool | None]:
     if byte_count < _MIN_PARALLEL_BYTES or count_threads() == 1:
-        yield None
-        return
-    context = multiprocessing.get_context("spawn")
-    try:
-        with ProcessPoolExecutor(count_threads(), context, _exit_with_parent) as executor:
-            yield executor
-    except BrokenExecutor as error:
-        raise FleetgradError(f"a child process that loads the enrolled devices failed: {error}") from error
+        return contextlib.nullcontext()
+    return contextlib.closing(ProcessPool(count_threads(), _TIMEOUT_SECONDS))
 
 
 def load_agents(archive: Archive) -> None:
@@ -168,8 +148,8 @@ def load_agents(archive: Archive) -> None:
     records = archive.entries.admin_index.list_records(0, archive.state) if archive.head_index else []
     if not (enrolments := [record for record in records if record.has_body_type((Enrolment,))]):
         return
-    with _start_processes(sum(map(archive.entries.read_entry_size, enrolments))) as executor:
-        masks = _insert_new_devices(archive, enrolments, executor)
+    with _start_processes(sum(map(archive.entries.read_entry_size, enrolments))) as pool:
+        masks = _insert_new_devices(archive, enrolments, pool)
     enrolled_count = 0
     for record in records:
         if (is_new := masks.get(record)) is not None:

@@ -1,10 +1,7 @@
 """An enrolment gives the same columns in a child process, and whatever its devices' indexes are."""
 
 import contextlib
-import multiprocessing.connection
-import os
 import random
-import signal
 
 import msgspec
 import pytest
@@ -100,8 +97,8 @@ def test_killed_child_leaves_the_rest_to_the_table(tmp_path, monkeypatch, local_
     expected, apply_entry = build_table(tmp_path, archive), DeviceTable._apply_entry
 
     def kill_children(table, archive, entry):
-        for pid in table._pool._executor._processes if entry.index == 3 else ():
-            os.kill(pid, signal.SIGKILL)
+        for child in table._pool._executor.list_processes() if entry.index == 3 else ():
+            child.kill()
         apply_entry(table, archive, entry)
 
     local_conversions.clear()
@@ -115,10 +112,10 @@ def test_idle_children_end_without_a_new_entry(tmp_path, monkeypatch):
     enable_children(monkeypatch)
     archive, table = create_log(tmp_path / "archive", 2)[0], DeviceTable(tmp_path, "", "a", {"a": 0})
     table.follow_log(archive)
-    [child] = table._pool._executor._processes.values()
+    [child] = table._pool._executor.list_processes()
     monkeypatch.setattr(enrolment_pool, "_IDLE_SECONDS", 0)
     table.follow_log(archive)
-    assert multiprocessing.connection.wait([child.sentinel], 60)
+    assert child.poll() is not None
 
 
 def test_children_give_the_same_key_history(tmp_path, monkeypatch):
