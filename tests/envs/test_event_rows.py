@@ -198,12 +198,29 @@ def test_events_may_be_listed_by_hour_ending(tmp_path, text, expected_hours):
             "date,hour_ending,id\n" + "".join(f"2026-07-13,{h},{h // 19}7\n" for h in range(1, 25)),
             "unread columns",
         ),
+        ("date,end_date,hour_ending\n2026-07-13,2026-07-15,19\n", "each row is one hour"),
         ("date,end\n2026-07-13,19:00\n", "no header with the columns start, end"),
     ],
 )
 def test_end_without_a_start_must_be_a_whole_hour_ending(tmp_path, text, expected_message):
     with pytest.raises(InputError, match=expected_message):
         InputFiles(tmp_path).read_event_hours(text)
+
+
+@pytest.mark.parametrize("header", ["hour_ending", "start,end"])
+def test_row_without_an_event_must_not_contradict_the_clocks(tmp_path, header):
+    """t-stops-2."""
+    files = InputFiles(tmp_path, "America/Denver", date(2026, 3, 8))
+
+    def read_event_hours(hours):
+        times = {h: h if header == "hour_ending" else f"{h - 1}:00,{h}:00" for h in hours}
+        rows = (f"2026-03-08,{text},{int(hour == 19)}\n" for hour, text in times.items())
+        return files.read_event_hours(f"date,{header},is_event\n" + "".join(rows))
+
+    for row_count in (23, 24):
+        with pytest.raises(InputError, match="daylight saving skips"):
+            read_event_hours(range(1, row_count + 1))
+    assert read_event_hours([1, 2, *range(4, 25)]) == [17]
 
 
 def test_hour_ending_that_the_clocks_repeat_is_refused(tmp_path):

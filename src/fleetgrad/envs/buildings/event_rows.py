@@ -165,6 +165,10 @@ def refuse_revisions(
 
 def _add_hour_starts(table: Table, roles: Roles) -> tuple[Table, Roles]:
     """Each row is the one hour before its end."""
+    if "end_date" in roles:
+        raise InputError(
+            f"{table.path}: with {roles['end']}, each row is one hour; remove the column {roles['end_date']}"
+        )
     hours = []
     for index, text in enumerate(table.columns[roles["end"]]):
         if not ((match := re.fullmatch("([0-9]{1,2})(:00)?", text)) and 1 <= int(match[1]) <= 24):
@@ -190,8 +194,8 @@ def _read_table(path: Path, file_format: FileFormat) -> tuple[Table, Roles]:
     return _add_hour_starts(table, roles)
 
 
-def read_event_rows(path: Path, file_format: FileFormat) -> tuple[Table, Roles, int]:
-    """Return (the rows that no flag or status switches off, the roles, the count of the other rows)."""
+def read_event_rows(path: Path, file_format: FileFormat) -> tuple[Table, Roles, Table]:
+    """Return (the rows that no flag or status switches off, the roles, the other rows)."""
     table, roles = _read_table(path, file_format)
     cancelled_indexes = _find_cancelled_rows(table, roles, file_format)
     names = [name for role, name in roles.items() if role in TIME_PATTERNS]
@@ -205,7 +209,7 @@ def read_event_rows(path: Path, file_format: FileFormat) -> tuple[Table, Roles, 
     for name, group in _group_revisions(table, roles, file_format):
         if (cancelled := cancelled_indexes.intersection(group)) and (active := set(group) - cancelled):
             raise _create_revision_error(table, name, min(active), min(cancelled))
-    table = table.select_rows(indexes)
+    table, cancelled_table = table.select_rows(indexes), table.select_rows(sorted(cancelled_indexes))
     _SCHEMA.refuse_significant_columns(path, table.columns, roles, file_format)
     _check_unread_columns(table, roles, file_format)
-    return table, roles, len(cancelled_indexes)
+    return table, roles, cancelled_table

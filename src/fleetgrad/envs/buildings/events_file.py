@@ -7,9 +7,11 @@ from typing import NamedTuple
 import numpy as np
 
 from fleetgrad.arrays import FloatArray
+from fleetgrad.config.columns import Roles
 from fleetgrad.config.environment import CalendarConfig
 from fleetgrad.config.intervals import HOUR_SECONDS, TimeColumns
 from fleetgrad.config.switches import FALSE
+from fleetgrad.config.tables import Table
 from fleetgrad.envs.buildings.event_rows import read_event_rows, refuse_revisions
 from fleetgrad.envs.buildings.step_function import StepFunction
 from fleetgrad.errors import InputError
@@ -27,11 +29,26 @@ class EventRecord(NamedTuple):
     """Of each column without a role, since any of them may name a label of the devices."""
 
 
+def _refuse_skipped_times(
+    table: Table, roles: Roles, config: CalendarConfig, hour_starts: FloatArray
+) -> None:
+    """A row without an event also shows that the file has another clock. Its times need not be valid."""
+    if config.events_format.time_zone or not table.line_numbers:
+        return
+    try:
+        times = TimeColumns(table, roles, config.time_zone, config.events_format)
+        intervals = times.parse_intervals()
+    except InputError:
+        return
+    is_used = (hour_starts.min() <= intervals.starts) & (intervals.starts <= hour_starts.max())
+    times.require_exact_starts(intervals, intervals.is_skipped & is_used)
+
+
 def read_events(
     config: CalendarConfig, hour_starts: FloatArray
 ) -> tuple[Events, StepFunction, FloatArray, list[EventRecord]]:
     """Return (hours that events overlap, 1 during events by Unix time, starts after last_day, records)."""
-    table, roles, cancelled_count = read_event_rows(
+    table, roles, cancelled_table = read_event_rows(
         Path(config.events_file), file_format := config.events_format
     )
 
@@ -50,7 +67,8 @@ def read_events(
     is_late = starts >= hour_starts.max() + HOUR_SECONDS
     is_used = ~is_late & (ends > hour_starts.min())
     times.require_exact_starts(intervals, is_used)
-    if len(starts) and not cancelled_count and not is_used.any():
+    _refuse_skipped_times(cancelled_table, roles, config, hour_starts)
+    if len(starts) and not cancelled_table.line_numbers and not is_used.any():
         raise InputError(
             f"{table.path}: none of its {len(starts)} events lies between first_day and last_day"
         )
