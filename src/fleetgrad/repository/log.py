@@ -68,13 +68,16 @@ def check_repository_id(store: Store, expected_id: str) -> None:
         )
 
 
-def _find_last_sequence(store: Store, prefix: str, depth: int = 2) -> int:
-    """Return -1 if there is none. Probing keys instead would mistake a missing object for the end."""
+def _iterate_sequences_descending(store: Store, prefix: str, depth: int = 2) -> Iterator[int]:
     for name in sorted(filter(str.isdecimal, store.list_names(prefix)), key=int, reverse=True):
-        sequence = _find_last_sequence(store, f"{prefix}/{name}", depth - 1) if depth else int(name)
-        if sequence >= 0:
-            return sequence
-    return -1
+        yield from (
+            _iterate_sequences_descending(store, f"{prefix}/{name}", depth - 1) if depth else [int(name)]
+        )
+
+
+def _find_last_sequence(store: Store, prefix: str) -> int:
+    """Return -1 if there is none. Probing keys instead would mistake a missing object for the end."""
+    return next(_iterate_sequences_descending(store, prefix), -1)
 
 
 class Repository:
@@ -162,6 +165,14 @@ class Repository:
         """Return the last object."""
         return self.read_object(self._find_head_sequence())
 
+    def find_intact_head(self) -> LogObject:
+        """Return the last object that is neither damaged nor missing. Confirmed changes may follow it."""
+        self.check_descriptor()
+        for sequence in _iterate_sequences_descending(self.store, LOG_PREFIX):
+            with contextlib.suppress(DamagedRepositoryError):
+                return self.read_object(sequence)
+        return self.read_head()
+
     def find_object(
         self, *, index: int = 0, version: int = 0, epoch: int = 0, head: LogObject | None = None
     ) -> LogObject:
@@ -245,9 +256,11 @@ class Repository:
             yield log_object
             after = log_object
 
-    def read_secrets(self, recovery_key: bytes, epoch: int | None = None) -> Secrets:
-        """By default, return those of the last epoch."""
-        head = self.read_head()
+    def read_secrets(
+        self, recovery_key: bytes, epoch: int | None = None, head: LogObject | None = None
+    ) -> Secrets:
+        """By default, return those of the epoch of `head`, which defaults to the last object."""
+        head = head or self.read_head()
         sealed_secrets = self.find_object(
             epoch=head.epoch if epoch is None else epoch, head=head
         ).sealed_secrets

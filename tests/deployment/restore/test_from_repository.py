@@ -199,6 +199,33 @@ def test_every_damaged_object_is_named_and_fences_nothing(cluster, damage):
         path.write_bytes(content)
 
 
+@pytest.mark.parametrize("options", [(), ("--replace-server-key",)])
+@pytest.mark.parametrize("damage", ["deleted", "changed"])
+def test_fork_restores_the_log_before_a_damaged_last_object(cluster, damage, options):
+    """t-restore-3."""
+    cluster.take_over()
+    cluster.run_command("agents", "revoke", "a")
+    expected = cluster.read_state()
+    cluster.run_command("agents", "revoke", "b")
+    path = max(read_files(Path(cluster.repository_url, "log")))
+    path.unlink() if damage == "deleted" else path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(DamagedRepositoryError, match=f"{path.name}.*--fork"):
+        cluster.take_over(*options)
+    warning = cluster.restore_repository("--fork", *options)["warning"]
+    assert "every change after" in warning and path.name in warning
+    assert cluster.read_state() == expected
+
+
+def test_fork_restores_the_epoch_before_a_damaged_fence(cluster):
+    expected, directory = cluster.read_state(), Path(cluster.repository_url, "log")
+    old_paths = read_files(directory).keys()
+    cluster.take_over()
+    cluster.run_command("agents", "revoke", "a")
+    (path := min(read_files(directory).keys() - old_paths)).unlink()
+    assert path.name in cluster.restore_repository("--fork")["warning"]
+    assert cluster.read_state() == expected
+
+
 def test_takeover_that_is_interrupted_after_any_write_is_repeated(cluster, monkeypatch):
     def interrupt_call(function, countdown):
         def call_function(*arguments):

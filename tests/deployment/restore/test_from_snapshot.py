@@ -20,7 +20,7 @@ from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.tls import SERVER_KEY_FILE
 from fleetgrad.storage.history_copy import copy_skipped_history
 from fleetgrad.storage.repository_history import attach_history
-from tests.deployment.restore.harness import lose_repository, suspend_repository
+from tests.deployment.restore.harness import create_rotation, lose_repository, suspend_repository
 from tests.storage.logs import shorten_partitions
 from tests.storage.pruned_log import prune_archive
 
@@ -80,6 +80,18 @@ def test_backup_of_a_pruned_archive_is_restored(cluster, has_repository):
     if has_repository:
         attach_repository(cluster)
         assert cluster.run_command("versions", "show", 5)["version"] == 5
+
+
+def test_fork_without_the_last_object_starts_from_the_snapshot_despite_earlier_damage(cluster):
+    """t-restore-3."""
+    cluster.run_command(*create_rotation("a"))
+    expected = cluster.read_state()
+    cluster.run_command("agents", "revoke", "a")
+    paths = sorted(path for path in Path(cluster.repository_url, "log").rglob("*") if path.is_file())
+    for path in (paths[2], paths[-1]):
+        path.unlink()
+    assert paths[-1].name in cluster.restore_repository("--fork")["warning"]
+    assert cluster.read_state() == expected
 
 
 def has_whole_history(url, key_directory):

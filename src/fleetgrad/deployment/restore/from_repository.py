@@ -12,8 +12,9 @@ from fleetgrad.deployment.restore.server_keys import RestoreKeys
 from fleetgrad.deployment.restore.source_log import SourceLog
 from fleetgrad.deployment.restore.staging import StagedRestore, reserve_archive_path
 from fleetgrad.protocol.envelope import derive_public_key
-from fleetgrad.repository.errors import FencedError
-from fleetgrad.repository.log import open_linked_repository, open_repository
+from fleetgrad.repository.errors import DamagedRepositoryError, FencedError
+from fleetgrad.repository.log import Repository, open_linked_repository, open_repository
+from fleetgrad.repository.objects import Secrets
 from fleetgrad.repository.stores import Store, open_store
 from fleetgrad.server.archiver.initial_log import INITIAL_LOG_FILE, InitialLog
 from fleetgrad.server.tls import load_server_private_key
@@ -47,6 +48,27 @@ def _find_completed_takeover(source_url: str, request: RestoreRequest) -> Restor
     return None
 
 
+def _list_secrets(repository: Repository, recovery_key: bytes, request: RestoreRequest) -> list[Secrets]:
+    """Return those of the last readable epoch first. Only a fork omits the epoch of a damaged fence.
+
+    With `request.replaces_server_key`, add the earlier epochs': a restore may have replaced the key without
+    recording the one before it.
+    """
+    head, all_secrets, errors = repository.find_intact_head(), list[Secrets](), []
+    for epoch in range(head.epoch, -1, -1):
+        try:
+            all_secrets.append(repository.read_secrets(recovery_key, epoch, head))
+        except DamagedRepositoryError as error:
+            if request.kind is not RestoreKind.COPY:
+                raise
+            errors.append(error)
+        if all_secrets and not request.replaces_server_key:
+            break
+    if not all_secrets:
+        raise errors[0]
+    return all_secrets
+
+
 def restore_repository(store: Store, recovery_key: bytes, request: RestoreRequest) -> RestoreReport:
     """Write a cluster that continues the log of `store`, and of the repositories that replaced it."""
     repository = open_repository(store, recovery_key)
@@ -54,10 +76,7 @@ def restore_repository(store: Store, recovery_key: bytes, request: RestoreReques
         return report
     with reserve_archive_path(request.directory) as path, contextlib.closing(Archive(path)) as archive:
         archive.connection.execute("PRAGMA synchronous = OFF")  # `write_cluster` syncs the file
-        secrets = repository.read_secrets(recovery_key)
-        # An earlier restore may have replaced the key without recording the one before it.
-        epochs = range(repository.read_head().epoch if request.replaces_server_key else 0)
-        all_secrets = secrets, *(repository.read_secrets(recovery_key, epoch) for epoch in epochs)
+        secrets = (all_secrets := _list_secrets(repository, recovery_key, request))[0]
         keys = RestoreKeys([item.server_private_key for item in all_secrets], recovery_key)
         source = SourceLog(archive, keys)
         source.download_entries(request, repository)

@@ -63,7 +63,8 @@ class RestoreKeys:
                     "repository as --recovery-key"
                 ) from error
         repository = open_repository(store, recovery_key)
-        self._private_keys.append(repository.read_secrets(recovery_key).server_private_key)
+        secrets = repository.read_secrets(recovery_key, head=repository.find_intact_head())
+        self._private_keys.append(secrets.server_private_key)
         return repository
 
     def list_keys(self, state: State | None) -> list[bytes]:

@@ -24,7 +24,13 @@ class _UnfilledRepositoryError(RepositoryError):
 
 
 def _download_intact_prefix(repository: Repository, archive: Archive) -> None:
-    """A search for the archive's head may fail at a later object, so read from the start."""
+    """If the log up to the last intact object is damaged too, read from the start.
+
+    A search for the archive's head may then fail at a later object.
+    """
+    with contextlib.suppress(DamagedRepositoryError):
+        download_log(repository, archive, repository.find_intact_head())
+        return
     head = None
     with contextlib.suppress(DamagedRepositoryError):
         for log_object in repository.iterate_objects(last_sequence=sys.maxsize):
@@ -127,7 +133,8 @@ class SourceLog:
             self._follow_links(first_repository)
         except RepositoryError as error:
             is_unfilled = isinstance(error, _UnfilledRepositoryError)
-            if not self._accepts_omission and self._archive.head_index:
+            is_damaged = isinstance(error, DamagedRepositoryError)
+            if not self._accepts_omission and (self._archive.head_index or is_damaged):
                 condition = "Only if those are lost" if is_unfilled else "If that is permanent"
                 error.args = (f"{error}. {condition}, --fork continues without the later changes",)
             if not (self._accepts_omission and self._archive.head_index):
