@@ -68,7 +68,9 @@ def append_history(archive: Archive, pass_count: int) -> None:
 async def serve_worker(path: Path, port: int) -> None:
     follower = ArchiveFollower(path)
     log = SimpleNamespace(confirm_head=lambda _: asyncio.sleep(0.002, follower.state.head_index))
-    service = GatewayService(follower, log, SERVER_KEY, ContactWriter(path.with_name("contacts")), "")
+    service = GatewayService(
+        follower, log, SERVER_KEY, ContactWriter(path.with_name("contacts"), "replica-0"), ""
+    )
     listener = UdpListener(HOST, port)
     service.responder.transmit_replies = listener.transmit_replies
     await asyncio.gather(service.serve_batches(), listener.serve_datagrams(service.admission.receive_batch))

@@ -19,7 +19,7 @@ from tests.coordinator.random_traffic import RandomTraffic
 def print_results(seed_count: int) -> None:
     for seed in range(seed_count):
         with tempfile.TemporaryDirectory() as directory:
-            traffic, ring = RandomTraffic(seed), ContactWriter(Path(directory) / "ring")
+            traffic, ring = RandomTraffic(seed), ContactWriter(Path(directory) / "ring", "replica-0")
             traffic.gateway.record_contacts = ring.record_contacts
             for _ in range(30):
                 traffic.run_step(is_batched=True)

@@ -46,7 +46,11 @@ class Worker:
         """To all requests, in the order of their sending."""
         self.follower = ArchiveFollower(path)
         self.service = GatewayService(
-            self.follower, self.log, SERVER_PRIVATE_KEY, ContactWriter(path.with_name("contacts")), ""
+            self.follower,
+            self.log,
+            SERVER_PRIVATE_KEY,
+            ContactWriter(path.with_name("contacts"), "replica-0"),
+            "",
         )
 
     def admit_datagram(self, datagram, host, send, has_connection):

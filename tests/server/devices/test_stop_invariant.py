@@ -41,6 +41,7 @@ COMMANDS = {
 FAULTS = {
     **dict.fromkeys(("toggle_link", "reboot_device", "restart_agent"), DEVICES),
     **dict.fromkeys(("crash_replica", "restart_replica", "revert_disk", "copy_page", "copy_pages"), REPLICAS),
+    "install_peer_disk": REPLICAS,
     "restore_cluster": st.integers(0, 6),
 }
 SETTINGS = settings(deadline=None, phases=[Phase.generate], suppress_health_check=list(HealthCheck))
@@ -141,7 +142,10 @@ class Fleet(World):
         self.disks[index] = self.replicas[index].copy_disk()
 
     def revert_disk(self, index):
-        self.replicas[index].replace_disk(self.disks.get(index, {}))
+        self.replicas[index].replace_disk(self.disks.get(index, {}), is_rejoin=True)
+
+    def install_peer_disk(self, index):
+        self.replicas[index].replace_disk(self.replicas[index].copy_peer_disk(self.replicas[index - 1]))
 
     def grant_leases(self):
         """No table is updated meanwhile. The devices then go offline."""
@@ -155,6 +159,15 @@ class Fleet(World):
         self.grant_leases()
         for replica, files in zip(self.replicas, disks, strict=True):
             replica.replace_disk(files)
+
+    def lose_grants_with_whole_runs(self, _):
+        for index in range(REPLICA_COUNT):
+            self.replicas[index].shut_down()
+            self.disks[index] = self.replicas[index].copy_disk()
+            self.replicas[index].start_worker()
+        self.grant_leases()
+        for index in range(REPLICA_COUNT):
+            self.revert_disk(index)
 
     def lose_grants_with_the_log(self, _):
         head_index = self.archive.head_index
@@ -217,7 +230,9 @@ def test_acting_devices_are_a_subset_of_the_counted_ones(tmp_path_factory, steps
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("last_fault", ["lose_grants_with_disks", "lose_grants_with_the_log"])
+@pytest.mark.parametrize(
+    "last_fault", ["lose_grants_with_disks", "lose_grants_with_whole_runs", "lose_grants_with_the_log"]
+)
 @settings(SETTINGS, max_examples=12)
 @given(generate_steps(COMMANDS, FAULTS), st.integers(0, 6), st.booleans())
 def test_offline_devices_are_counted_until_their_lost_leases_expire(

@@ -2,9 +2,15 @@
 
 The worker never waits for the reader. Invariant: the reader claims a span only if it has read each of its
 contacts. A checksum over the record and its position reveals one that was overwritten or lost with the power.
+
+Invariant: a replica claims only its own runs, and a run names a predecessor only if no other ran between
+them. So each run has its owner's ID, and the supervisor calls `clear_closed_flags` for a disk that may be
+old. It does so before etcd starts, and no run starts without a head that the replica's etcd has confirmed.
 """
 
 import os
+import zlib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -40,7 +46,8 @@ _RECORD = np.dtype(
 )
 _CHECKSUM_MODULUS = 65521
 _RUN_FIELDS = ("run_id", "predecessor_id", "first_index", "end_index", "first_position", "end_position")
-_RUN = np.dtype([(name, "<i8") for name in (*_RUN_FIELDS, "is_closed", "padding")])
+_RUN = np.dtype([(name, "<i8") for name in (*_RUN_FIELDS, "is_closed", "owner_id")])
+"""Release 0.8.0 writes `owner_id` 0, and does not read it."""
 _RUN_COUNT = 8
 """The header fits one disk sector, so a power loss cannot tear it."""
 _HEADER_SIZE = _RUN_COUNT * _RUN.itemsize
@@ -53,6 +60,30 @@ class RunCursor(NamedTuple):
 
 def get_ring_path(directory: Path, worker_index: int) -> Path:
     return directory / f"gateway-{worker_index}-contacts"
+
+
+def _compute_owner_id(replica_name: str) -> int:
+    return zlib.crc32(replica_name.encode()) + 1
+
+
+def _iterate_headers(directory: Path) -> Iterator[Column]:
+    """Yield the runs of each ring in `directory`, and sync the caller's changes."""
+    for path in directory.glob("gateway-*-contacts"):
+        if path.stat().st_size >= _HEADER_SIZE:
+            yield (runs := np.memmap(path, _RUN, "r+", shape=_RUN_COUNT))
+            runs.flush()
+
+
+def set_missing_owners(directory: Path, replica_name: str) -> None:
+    """Attribute the runs of release 0.8.0 to `replica_name`. Call it before any process opens the rings."""
+    for runs in _iterate_headers(directory):
+        runs["owner_id"][(runs["run_id"] != 0) & (runs["owner_id"] == 0)] = _compute_owner_id(replica_name)
+
+
+def clear_closed_flags(directory: Path) -> None:
+    """Leave a gap before each worker's next run, since `directory` may lack later runs."""
+    for runs in _iterate_headers(directory):
+        runs["is_closed"][runs["is_closed"] != 0] = False
 
 
 def _compute_checksums(records: Column, run_id: int, positions: Column) -> Column:
@@ -71,7 +102,8 @@ def _map_file(path: Path, min_size: int) -> "np.memmap[Any, Any]":
 
 
 class ContactRing:
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, replica_name: str) -> None:
+        self._owner_id = _compute_owner_id(replica_name)
         path.parent.mkdir(0o700, parents=True, exist_ok=True)
         self._map = _map_file(path, _HEADER_SIZE + RECORD_COUNT * _RECORD.itemsize)
         self._runs: Column = np.asarray(self._map[:_HEADER_SIZE]).view(_RUN)
@@ -79,8 +111,8 @@ class ContactRing:
 
 
 class ContactWriter(ContactRing):
-    def __init__(self, path: Path) -> None:
-        super().__init__(path)
+    def __init__(self, path: Path, replica_name: str) -> None:
+        super().__init__(path, replica_name)
         self._run = self._runs[self._runs["run_id"].argmax()]
         self._run_id = self._position = 0
 
@@ -89,11 +121,12 @@ class ContactWriter(ContactRing):
         if self._run_id:
             return
         previous_id, self._position = int(self._run["run_id"]), int(self._run["end_position"])
-        predecessor_id, run_number = previous_id * int(self._run["is_closed"]), (previous_id >> 32) + 1
+        is_continuation = self._run["is_closed"] and self._run["owner_id"] == self._owner_id
+        predecessor_id, run_number = previous_id if is_continuation else 0, (previous_id >> 32) + 1
         self._run_id = run_number << 32 | int.from_bytes(os.urandom(4))
         self._run = self._runs[run_number % _RUN_COUNT]
-        fields = 0, predecessor_id, head_index, head_index, self._position, self._position, False, 0
-        self._runs[run_number % _RUN_COUNT] = fields
+        fields = 0, predecessor_id, head_index, head_index, self._position, self._position, False
+        self._runs[run_number % _RUN_COUNT] = *fields, self._owner_id
         self._run["run_id"] = self._run_id
         self._map.flush()  # a run that a power loss erased would leave no gap
 
@@ -134,7 +167,11 @@ class ContactReader(ContactRing):
         batches, next_cursors = [self._records[:0]], dict[int, RunCursor]()
         for index in np.argsort(runs["run_id"]):
             run_id, predecessor_id, first_index, end_index, first_position, *_ = runs[index].tolist()
-            if not run_id or run_id != later_runs["run_id"][index]:
+            if (
+                not run_id
+                or run_id != later_runs["run_id"][index]
+                or runs["owner_id"][index] != self._owner_id
+            ):
                 continue
             span = Span(first_index, first_index, run_id, predecessor_id * (predecessor_id in next_cursors))
             position, span = cursors.get(run_id, (first_position, span))

@@ -111,7 +111,10 @@ class DeviceTable:
             format_worker_name(n, i) for n, count in worker_counts.items() for i in range(count)
         ]
         self._grant_ranges: dict[str, tuple[int, int | None]] = {}
-        self._rings = [ContactReader(get_ring_path(directory, i)) for i in range(worker_counts[replica_name])]
+        self._rings = [
+            ContactReader(get_ring_path(directory, i), replica_name)
+            for i in range(worker_counts[replica_name])
+        ]
         self._table_id = os.urandom(8).hex()
         self.permissions, self.records = Permissions(LogSummary()), Records()
         self._permissions_lock = threading.Lock()

@@ -21,7 +21,7 @@ from fleetgrad.server.worker_channels import open_inherited_channels
 async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
     address = config.address
     follower = ArchiveFollower(config.archive_path)
-    contacts = ContactWriter(get_ring_path(config.devices_path, worker_index))
+    contacts = ContactWriter(get_ring_path(config.devices_path, worker_index), config.name)
 
     def close_run() -> None:
         if follower.state.log_format > 1:  # otherwise release 0.7.0 may run next, and it records no grant

@@ -8,6 +8,7 @@ import time
 from msgspec.structs import replace
 
 from fleetgrad.config.replica import ReplicaConfig
+from fleetgrad.server.devices.contact_ring import clear_closed_flags, set_missing_owners
 from fleetgrad.server.files import sync_path
 from fleetgrad.server.supervisor.markers import Marker, MarkerStore
 from fleetgrad.storage.etcd_client import MemberIdentity
@@ -21,7 +22,7 @@ class MemberDisk:
     """The peers see `marker`, `position` and `last_required_entry` as soon as they change."""
 
     def __init__(self, config: ReplicaConfig, cluster_id: str) -> None:
-        self._name, self._etcd_path = config.name, config.etcd_path
+        self._name, self._etcd_path, self._devices_path = config.name, config.etcd_path, config.devices_path
         self._store = MarkerStore(config, cluster_id)
         self._saved_inodes = self._store.read_segment_inodes()
         self._save_time = -float("inf")
@@ -34,6 +35,8 @@ class MemberDisk:
             self.position = self.wal.read_position()
         self.last_required_entry = self.wal.last_required_entry
         self.set_owner(owner.replica_name if (owner := self._store.read_owner()) else "")
+        with contextlib.suppress(OSError):  # a run without an owner only leaves a gap
+            set_missing_owners(self._devices_path, self.owner_name)
 
     @property
     def belongs_to_peer(self) -> bool:
@@ -83,6 +86,8 @@ class MemberDisk:
 
     async def save_marker(self, marker: Marker, inodes: dict[str, int] | None = None) -> None:
         inodes = self._saved_inodes if inodes is None else inodes
+        if self.marker.defect and not marker.defect:
+            await asyncio.to_thread(clear_closed_flags, self._devices_path)
         await asyncio.to_thread(self._store.save_marker, marker, bool(self.owner_name), inodes)
         self._saved_marker = self.marker = marker
         self._saved_inodes, self._save_time = inodes, time.monotonic()
@@ -106,6 +111,7 @@ class MemberDisk:
 
     async def reset_directory(self, identity: MemberIdentity | None) -> None:
         """Set the member aside, and with `identity` prepare its successor. An intact one is retained."""
+        await asyncio.to_thread(clear_closed_flags, self._devices_path)
         is_intact = not self.marker.defect and self.position is not None
         self.position, self._retained_inodes = None, self._saved_inodes if is_intact else None
         await asyncio.to_thread(self._move_directory, "member", "previous")
