@@ -42,9 +42,19 @@ def test_one_learner_stays_stopped_if_two_reach_the_stage(injector, learners):
     assert not injector.failpoints[NAMES[0]].is_armed("before_append")
 
 
-def test_pause_does_not_wait_for_a_process_that_has_just_exited(injector, learners):
+@pytest.mark.parametrize("process_name", ["learner", None])
+def test_pause_fails_if_another_process_than_etcd_has_exited(injector, learners, process_name):
+    injector.cluster.list_processes = lambda name: {process_name or "supervisor": learners[name]}
     learners[NAMES[0]].kill()
     wait_until(lambda: learners[NAMES[0]].status() == psutil.STATUS_ZOMBIE)
-    with injector.pause_replicas(NAMES, "learner"):
+    with pytest.raises(AssertionError, match="exited before"), injector.pause_replicas(NAMES, process_name):
+        pass
+
+
+def test_pause_does_not_wait_for_an_etcd_that_has_just_exited(injector, learners):
+    injector.cluster.list_processes = lambda name: {"etcd": learners[name]}
+    learners[NAMES[0]].kill()
+    wait_until(lambda: learners[NAMES[0]].status() == psutil.STATUS_ZOMBIE)
+    with injector.pause_replicas(NAMES, "etcd"):
         assert list_stopped_names(learners) == NAMES[1:]
     assert list_stopped_names(learners) == []

@@ -415,3 +415,27 @@ def test_one_long_preparation_does_not_raise_the_estimate_but_two_do(tmp_path):
 
     estimates = [asyncio.run(measure_preparation(*case)) for case in enumerate([0, 0.2, 0.2])]
     assert estimates[1] <= estimates[0] and estimates[2] >= 0.2
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_preparation_that_the_exit_aborts_logs_no_failure(tmp_path, caplog, is_closed):
+    coordinator, learner = Coordinator(path=tmp_path / "archive"), CountingLearner()
+    worker = StepWorker(tmp_path / "archive", learner, SLOTS)
+    has_started, may_fail = threading.Event(), threading.Event()
+
+    def prepare_step(_):
+        has_started.set()
+        may_fail.wait()
+        raise RuntimeError("cannot schedule new futures after shutdown")
+
+    async def abort_preparation():
+        worker.start_preparation(coordinator.state)
+        await await_condition(has_started.is_set)
+        if is_closed:
+            worker.close()
+        may_fail.set()
+        await await_condition(lambda: not worker.is_busy)
+
+    learner.prepare_step = prepare_step
+    asyncio.run(abort_preparation())
+    assert ("cannot schedule new futures" in caplog.text) != is_closed

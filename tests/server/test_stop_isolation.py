@@ -24,6 +24,7 @@ from fleetgrad.server.admin.changes.release_record import ReleaseRecord
 from fleetgrad.server.admin.queries.reader import ArchiveReader, create_admin_readers
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.devices.service import DeviceService
+from fleetgrad.server.devices.table import DeviceTable
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.repository_history import RepositoryHistory
@@ -230,3 +231,16 @@ def test_failed_download_is_repeated():
         history.read_entries(partition, partition)
     repositories.append(SimpleNamespace(read_entries=lambda *_: [b"entry"]))
     assert history.read_entries(partition, partition) == [b"entry"]
+
+
+def test_table_that_a_shutdown_left_behind_the_log_answers_no_query(process, monkeypatch):
+    follow_log = DeviceTable.follow_log
+
+    def follow_log_during_shutdown(table, archive, is_cancelled):
+        is_cancelled.set()
+        follow_log(table, archive, is_cancelled)
+
+    monkeypatch.setattr(DeviceTable, "follow_log", follow_log_during_shutdown)
+    query = process.devices.run_query(lambda _, view: view.permissions.log.device_count, False)
+    with pytest.raises(api.UnavailableError, match="is stopping"):
+        asyncio.run_coroutine_threadsafe(query, process.loop).result(TIMEOUT_SECONDS)

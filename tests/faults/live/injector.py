@@ -29,12 +29,17 @@ DiskLoss = Literal["empty", "copy", "snapshot"]
 """A copy of the files shows in their metadata. A block-level snapshot leaves no trace on the machine."""
 
 
-def _has_stopped(process: psutil.Process) -> bool:
-    """A process can exit at any time, as etcd does before a rejoin. A paused supervisor does not reap it."""
+def _has_stopped(process: psutil.Process, process_name: str) -> bool:
+    """Only etcd may have exited, as it does before a rejoin. A paused supervisor does not reap it."""
     try:
-        return process.status() in (psutil.STATUS_STOPPED, psutil.STATUS_ZOMBIE)
+        status = process.status()
     except psutil.NoSuchProcess:
-        return True
+        status = psutil.STATUS_ZOMBIE
+    has_exited = status == psutil.STATUS_ZOMBIE
+    assert process_name == "etcd" or not has_exited, (
+        f"{process_name} pid={process.pid} exited before its pause"
+    )
+    return has_exited or status == psutil.STATUS_STOPPED
 
 
 class Injector:
@@ -84,7 +89,7 @@ class Injector:
         # A standby closes the round as soon as it suspects the stopped leader, so several may have stopped.
         stopped_names = [name for name in names if not self.failpoints[name].disarm_stage(stage_name)]
         processes = [self.cluster.list_processes(name)[process_name] for name in stopped_names]
-        wait_until(lambda: all(map(_has_stopped, processes)), f"{process_name} to stop")
+        wait_until(lambda: all(_has_stopped(p, process_name) for p in processes), f"{process_name} to stop")
         for process in processes[1:]:
             process.send_signal(signal.SIGCONT)
         return stopped_names[0]
@@ -103,16 +108,16 @@ class Injector:
             lambda: all((process_name or "supervisor") in self.cluster.list_processes(n) for n in names),
             f"{process_name} to start",
         )
-        processes = [
-            process
+        processes = {
+            process: other_name
             for name in names
             for other_name, process in self.cluster.list_processes(name).items()
             if process_name in (None, other_name)
-        ]
+        }
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess):
                 process.send_signal(signal.SIGSTOP)
-        wait_until(lambda: all(map(_has_stopped, processes)), "a process to stop")
+        wait_until(lambda: all(_has_stopped(p, n) for p, n in processes.items()), "a process to stop")
         yield
         for process in processes:
             with contextlib.suppress(psutil.NoSuchProcess):

@@ -130,13 +130,19 @@ class DeviceService:
             finally:
                 self._operation_time = math.inf
 
+        self._check_is_open()
         return await asyncio.wrap_future(self._executor.submit(run_operation))
+
+    def _check_is_open(self) -> None:
+        if self._is_closing.is_set():
+            raise UnavailableError("the admin process is stopping")
 
     def _update_table(self, table: DeviceTable) -> DeviceTable:
         self._archive.refresh_state()
         if membership := self._archive.state.membership:
             table.set_membership(self._config.resolve_membership(membership))
         table.follow_log(self._archive, self._is_closing)
+        self._check_is_open()  # otherwise the table may be behind the archive's head
         table.merge_contacts()
         self._change_index = table.permissions.log.change_index
         return table

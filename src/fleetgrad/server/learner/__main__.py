@@ -1,6 +1,7 @@
 """Run the learner of a replica."""
 
 import asyncio
+import contextlib
 import logging
 import os
 from collections.abc import Callable
@@ -102,7 +103,12 @@ async def serve_learner(config: ReplicaConfig) -> None:
             config, lambda index: follower.state.head_index >= index, get_priority, may_relocate_from
         )
 
-    async with create_session(config) as session, asyncio.TaskGroup() as tasks:
+    async with (
+        create_session(config) as session,
+        contextlib.AsyncExitStack() as cleanup,
+        asyncio.TaskGroup() as tasks,
+    ):
+        cleanup.callback(worker.close)
         # An environment's native call can keep the GIL, so that no timeout within this process expires.
         tasks.create_task(send_heartbeats(create_heartbeat))
         await learner.load_or_exit()

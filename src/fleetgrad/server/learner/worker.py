@@ -32,16 +32,6 @@ class StepError(FleetgradError):
     """This learner cannot close the round, so another replica should try."""
 
 
-@contextlib.contextmanager
-def _log_preparation_failure(version: int) -> Iterator[None]:
-    try:
-        yield
-    except sqlite3.DatabaseError:
-        raise
-    except Exception:  # preparation is optional, and `compute_step` reports a lasting failure
-        logger.exception("cannot prepare the step from version=%d", version)
-
-
 class _GuardedLearner:
     """Turns the first exception into `StepError`, and consecutive ones into paused rounds.
 
@@ -54,6 +44,16 @@ class _GuardedLearner:
         self._failed_version: int | None = None
         self.last_failure = (0, "")
         """The round, and the name of the exception."""
+        self.is_closed = False
+
+    @contextlib.contextmanager
+    def log_preparation_failure(self, version: int) -> Iterator[None]:
+        try:
+            yield
+        except Exception as error:  # preparation is optional, and `compute_step` reports a lasting failure
+            if self.is_closed or isinstance(error, sqlite3.DatabaseError):
+                raise
+            logger.exception("cannot prepare the step from version=%d", version)
 
     @contextlib.contextmanager
     def _record_failure(self, context: StepContext) -> Iterator[None]:
@@ -64,7 +64,7 @@ class _GuardedLearner:
             raise
 
     def prepare_step(self, context: StepContext) -> None:
-        with _log_preparation_failure(context.parent_version), self._record_failure(context):
+        with self.log_preparation_failure(context.parent_version), self._record_failure(context):
             self._learner.prepare_step(context)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
@@ -74,9 +74,9 @@ class _GuardedLearner:
                 log_phase("compute_step", context.round_index, row_count=len(batch.agent_indexes)),
             ):
                 return self._learner.compute_step(context, batch)
-        except sqlite3.DatabaseError:
-            raise
         except Exception as error:
+            if self.is_closed or isinstance(error, sqlite3.DatabaseError):
+                raise
             logger.exception("cannot compute the step from version=%d", context.parent_version)
             if self._failed_version != context.parent_version:
                 self._failed_version = context.parent_version
@@ -102,6 +102,13 @@ class StepWorker:
         self._preparation_start_time = self.last_preparation_seconds = 0.0
         self._previous_seconds = float("inf")
         self._prepared_key: tuple[int, int, int] | None = None
+
+    def close(self) -> None:
+        """At exit, thread pools refuse work and so abort the running call. That is no failure to log."""
+        self._learner.is_closed = True
+        if self._preparation:
+            self._preparation.cancel()
+        self._executor.shutdown(wait=False, cancel_futures=True)
 
     @property
     def is_busy(self) -> bool:
@@ -161,7 +168,10 @@ class StepWorker:
         self._archive.refresh_state()
         if self._incremental_learner:
             state = self._archive.state
-            with _log_preparation_failure(state.version), log_phase("prepare_rows", state.round_index):
+            with (
+                self._learner.log_preparation_failure(state.version),
+                log_phase("prepare_rows", state.round_index),
+            ):
                 self._early_rows = prepare_early_rows(
                     self._archive, self._incremental_learner, candidates, self.slots
                 )
