@@ -5,6 +5,7 @@ from fleetgrad.config.scenario import load_scenario
 from fleetgrad.simulation.runner import simulate_scenario
 from tests.agent.harness import SMALL_SPEC, Controller, World
 from tests.agent.test_outage import list_submission_times, run_until_before_slot
+from tests.coordinator.test_cohorts import create_fleet
 
 
 @pytest.mark.slow
@@ -36,3 +37,15 @@ def test_overdue_round_gets_a_lost_submission_after_a_restart_11_seconds_before_
     world.run_for(11)
     send_times = list_submission_times(controller, restart_time - delay_seconds)
     assert any(send_time + delay_seconds <= world.now for send_time in send_times)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="listed-11: it resembles a fleet that is cut off"
+)
+def test_sampled_fleet_that_falls_to_a_third_commits_most_rounds():
+    fleet = create_fleet(36_000, min_active_agents=12_000)
+    if fleet.run_rounds(48) < 24:
+        pytest.fail("most of the 48 rounds before the fall paused")
+    fleet.honest_count //= 3
+    fleet.is_online[fleet.usual_hostile_count // 3 : fleet.hostile_count] = False
+    assert fleet.run_rounds(24) > 12

@@ -14,3 +14,5 @@ Any rule that resumes the first fleet sooner gives the second fleet's adversarie
 
 **Not fixed.** `test_cutting_honest_agents_off_gives_the_adversaries_no_majority` requires the pause. By the code, an operator who knows that the fleet has shrunk ends it by lowering `min_active_agents`; that was not run.
 The other cases of listed-11 (a short absence, a key replacement, low delivery, tiny samples) were not examined.
+
+**Test.** `test_sampled_fleet_that_falls_to_a_third_commits_most_rounds` is expected to fail: none of the first 24 rounds commits.
