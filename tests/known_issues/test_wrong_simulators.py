@@ -44,3 +44,13 @@ def test_honest_pilot_does_not_overrule_a_right_simulator_with_discrete_actions(
     overrides += ["environment.name=tests.learning.missing_effects:VanTask"]
     report = simulate("ice_store", *overrides, "environment.options.is_oracle=true")
     assert report.mean_diagnostics["simulator_correction"] < 0.2
+
+
+@pytest.mark.timeout(600)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="margin-5 (0.8.0): a pilot recovers too slowly")
+def test_pilot_under_attack_is_above_version_0_from_hour_1():
+    overrides = ["hours=1.1", "seed=9102", "fleet.online_count=50", "fleet.enrolled_count=50"]
+    report = simulate(
+        "ice_store", *overrides, "fleet.attack=member_selection", "evaluation.interval_rounds=4"
+    )
+    assert min(point.mean_return for point in report.curve if point.hours >= 1) > report.curve[0].mean_return

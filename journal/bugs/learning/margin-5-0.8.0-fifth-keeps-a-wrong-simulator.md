@@ -10,10 +10,10 @@
 
 **Fix.** [Evidence over each device's rounds](../../decisions/device-history.md): a vote that a fifth cannot cancel as easily, and weights for persistent groups that side with the simulator.
 
-**Cost.** See that file. The policy is still below version 0 for the first 10 to 40 minutes.
+That left the tester's script an oracle share of 0.41. With [confirmed steps](../../decisions/confirmed-steps.md) it passes, at 0.88, and is above version 0 by minute 15.
 
-**Open.** The tester's script still fails: after its 45 minutes, the gain over the thermostat is 1.19 and rising, and its oracle share is 0.41, not 0.8.
-In a pilot of 50 devices, a fifth can still prevent the correction (learner-1), and an honest pilot of another task misses its wrong simulator in both releases (learner-3). A model tester found both.
-The first has the expected failure `test_a_fifth_cannot_keep_a_wrong_simulator_in_control_of_a_pilot`.
+**Cost.** See those files.
+
+**Open.** An attacked pilot recovers slowly: one of 11 new runs was 0.3 below version 0 at minute 64, with an alert. `test_pilot_under_attack_is_above_version_0_from_hour_1` is expected to fail.
 
 **Test.** `tests/learning/test_device_history.py`. Its run of the new `scenarios/wrong_simulator/ice_store.toml` is a faster rewrite of the tester's task.
