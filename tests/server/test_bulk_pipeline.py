@@ -168,6 +168,17 @@ def test_appends_overlap_and_each_device_is_enrolled_once(pipeline):
     assert count_enrolments(pipeline.list_entries(), "name") == Counter(d.name for d in devices)
 
 
+@pytest.mark.parametrize("refused_index", [0, 1, 7])
+def test_refused_file_commits_nothing_wherever_its_bad_row_is(pipeline, refused_index):
+    """writes-1 (0.8.0)."""
+    client, devices, [holder] = pipeline.create_client(), create_devices(8), create_devices(1, "holder")
+    client.enrol_devices([holder])
+    devices[refused_index] = Device("clone", holder.public_key)
+    with pytest.raises(InputError, match="also the key"):
+        client.enrol_devices(devices)
+    assert count_enrolments(pipeline.list_entries(), "name") == {holder.name: 1}
+
+
 @pytest.mark.parametrize("seed", range(6))
 def test_no_name_or_key_is_enrolled_twice_by_concurrent_commands_and_failovers(pipeline, seed):
     rng, devices = random.Random(seed), create_devices(30)

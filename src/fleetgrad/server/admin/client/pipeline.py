@@ -19,7 +19,8 @@ def map_concurrently(
 ) -> Iterator[Result]:
     """As `map`, with up to `depth` calls at once. Item n is taken only after result n - `depth` is used.
 
-    An error is raised in its turn, once the running calls have ended.
+    The first call runs alone, so its error prevents all others.
+    A later error is raised in its turn, once the running calls have ended.
     """
     if depth == 1:
         yield from map(function, items)
@@ -29,7 +30,7 @@ def map_concurrently(
         start_time = time.monotonic()
         return function(item), time.monotonic() - start_time
 
-    calls, window_size = deque[Future[tuple[Result, float]]](), _MIN_WINDOW_SIZE
+    calls, window_size = deque[Future[tuple[Result, float]]](), 1
     with ThreadPoolExecutor(depth) as executor:
         for item in items:
             calls.append(executor.submit(time_call, item))
