@@ -96,3 +96,6 @@ At full size on seed 9411, the honest gain is 14.29 after six hours. Under `grad
 
 The test's final value was 0.952 before the group's vote and 0.928 with it, so a strict marker on that value would depend on rounding. `test_inventory_keeps_the_margin` in tests/learning/test_inventory_margin.py
 now requires 0.95 at each of the seven evaluations from minute 30, as a strict expected failure. It still fails outright if the final value is below 0.9.
+
+With [confirmed steps](../../decisions/confirmed-steps.md), that test passed on the final learner and on one draft, and failed on another draft. So its marker is no longer strict, and the limit of 0.9 still is.
+The bug stays open, because the six-hour run was not repeated.
