@@ -12,18 +12,23 @@ from fleetgrad.server.archiver import peer_copy
 from fleetgrad.server.archiver.client import FILE_PATH, ArchiveStatus
 from fleetgrad.server.archiver.peer_copy import ArchiveFileServer, copy_archive_from_peer
 from fleetgrad.storage.archive import Archive
-from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION
+from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION, raise_format_version
 
 
 @pytest.mark.parametrize(
-    ("parameters", "expected_status"),
+    ("log_format", "parameters", "expected_status"),
     [
-        ({}, 406),
-        ({"max_format_version": ARCHIVE_FORMAT_VERSION - 1}, 406),
-        ({"max_format_version": ARCHIVE_FORMAT_VERSION}, 200),
+        (3, {}, 406),
+        (3, {"max_format_version": ARCHIVE_FORMAT_VERSION - 1}, 406),
+        (3, {"max_format_version": ARCHIVE_FORMAT_VERSION}, 200),
+        (2, {}, 406),
+        (2, {"max_format_version": 3}, 406),
+        (2, {"max_format_version": 4}, 200),
     ],
 )
-def test_earlier_release_is_refused_so_that_it_tries_another_source(tmp_path, parameters, expected_status):
+def test_earlier_release_is_refused_so_that_it_tries_another_source(
+    tmp_path, log_format, parameters, expected_status
+):
     path = tmp_path / "archive.sqlite"
 
     async def request_file():
@@ -33,7 +38,8 @@ def test_earlier_release_is_refused_so_that_it_tries_another_source(tmp_path, pa
             response = await client.get(FILE_PATH, params=parameters)
             return response.status, (await response.read()).startswith(b"SQLite")
 
-    with contextlib.closing(Archive(path)):
+    with contextlib.closing(Archive(path)) as archive:
+        raise_format_version(archive.connection, log_format)
         assert asyncio.run(request_file()) == (expected_status, expected_status == 200)
 
 

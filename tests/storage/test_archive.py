@@ -3,7 +3,7 @@ import sqlite3
 import pytest
 from msgspec.structs import replace
 
-from fleetgrad.coordinator.entries import ChainError, OperatorPause, decode_entry, encode_entry
+from fleetgrad.coordinator.entries import ChainError, FormatUpgrade, OperatorPause, decode_entry, encode_entry
 from fleetgrad.coordinator.rollback import create_rollback
 from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.coordinator.state import create_entry
@@ -88,6 +88,29 @@ def test_newer_formats_are_refused(tmp_path):
         Archive(tmp_path / "archive.sqlite")
     with pytest.raises(ChainError, match="format version 0x02"):
         decode_entry(b"\x02")
+
+
+def test_archive_has_format_5_exactly_from_log_format_3(tmp_path):
+    """t-restore-4. Release 0.8.0 starts on format 4, and refuses a later one whose two copies agree."""
+    genesis = replace(
+        Coordinator(0, tmp_path / "source.sqlite").archive.entries.read_entry(1).body, log_format=2
+    )
+    archive = Archive(path := tmp_path / "archive.sqlite")
+
+    def read_format_versions():
+        connection = Archive(path, read_only=True).connection
+        return connection.execute("SELECT * FROM pragma_user_version, pragma_application_id").fetchall()
+
+    archive.append_entries([create_entry(None, genesis, 0.0)])
+    upgrade = create_entry(archive.state, FormatUpgrade(3), 0.0)
+    with pytest.raises(ChainError), archive.write_transaction():
+        archive._append_entry(upgrade)
+        archive.entries.save_state()
+        raise ChainError("the transaction is rolled back")
+    assert read_format_versions() == [(4, 4)]
+    archive.append_entries([upgrade])
+    assert read_format_versions() == [(5, 5)]
+    assert Archive(path, read_only=True).has_indexes and Archive(path).head_index == 2
 
 
 def test_replica_refuses_to_start_on_an_archive_of_a_later_release(tmp_path):

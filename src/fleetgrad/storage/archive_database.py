@@ -9,7 +9,7 @@ from typing import Any, NoReturn
 import msgspec
 
 from fleetgrad.errors import FleetgradError
-from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION, open_database
+from fleetgrad.storage.archive_schema import SCHEMA_FORMAT_VERSION, open_database
 from fleetgrad.storage.cancellation import check_cancellation
 
 _JSON_ENCODER = msgspec.json.Encoder(order="sorted")
@@ -62,7 +62,7 @@ class ArchiveDatabase:
             self.connection, format_version = open_database(path, read_only)
         except (sqlite3.DatabaseError, UnicodeDecodeError) as error:
             self._raise_converted_error(error)
-        self.has_indexes = format_version == ARCHIVE_FORMAT_VERSION or not read_only
+        self.has_indexes = format_version >= SCHEMA_FORMAT_VERSION or not read_only
         """False for a reader of an earlier format, which derives the indexes from the entries."""
 
     @contextlib.contextmanager

@@ -7,9 +7,11 @@ from pathlib import Path
 
 from fleetgrad.errors import FleetgradError
 
-ARCHIVE_FORMAT_VERSION = 4
+ARCHIVE_FORMAT_VERSION = 5
 """Raise it in every release that adds an entry or a field. An earlier release leaves an archive of a later
 format untouched, but takes an entry that it cannot read for damage. Format 3 has the tables of format 2."""
+SCHEMA_FORMAT_VERSION = 4
+"""The first format with the current tables. An archive keeps it while release 0.8.0 can read its log."""
 IN_MEMORY = Path(":memory:")
 
 AGENT_CHECKSUM_TEXT = (
@@ -119,6 +121,17 @@ def check_archive_format(path: Path) -> None:
     _check_format_version(path, _read_file_format_version(path))
 
 
+def get_format_version(log_format: int) -> int:
+    return ARCHIVE_FORMAT_VERSION if log_format >= 3 else SCHEMA_FORMAT_VERSION
+
+
+def raise_format_version(connection: sqlite3.Connection, log_format: int) -> None:
+    """Call it in the transaction that stores a state with `log_format`."""
+    if connection.execute("PRAGMA user_version").fetchone()[0] < (version := get_format_version(log_format)):
+        connection.execute(f"PRAGMA user_version = {version}")
+        connection.execute(f"PRAGMA application_id = {version}")
+
+
 def _connect(path: Path, read_only: bool) -> sqlite3.Connection:
     address = f"{path.resolve().as_uri()}?mode=ro" if read_only else str(path)
     return sqlite3.connect(address, uri=read_only, isolation_level=None, check_same_thread=False)
@@ -126,9 +139,13 @@ def _connect(path: Path, read_only: bool) -> sqlite3.Connection:
 
 def _read_format_version(connection: sqlite3.Connection) -> int:
     """The header has no checksum, so a later format that damage could explain needs its second copy."""
-    format_version: int = connection.execute("PRAGMA user_version").fetchone()[0]
+    format_version: int
+    query = "SELECT * FROM pragma_user_version, pragma_application_id"  # one snapshot, also during a write
+    [(format_version, second_copy)] = connection.execute(query).fetchall()
     known_versions = range(1, ARCHIVE_FORMAT_VERSION + 1)
-    if format_version in (0, *known_versions, *connection.execute("PRAGMA application_id").fetchone()):
+    if (format_version, second_copy) in ((1, 5), (4, 5), (5, 4)):  # one flipped bit gives a known format
+        raise sqlite3.DatabaseError(f"its header has {format_version=}, but application_id={second_copy}")
+    if format_version in (0, *known_versions, second_copy):
         return format_version
     if format_version >> 8 or any((format_version ^ known).bit_count() == 1 for known in known_versions):
         raise sqlite3.DatabaseError(f"its header has format_version={format_version}, which no release wrote")
@@ -156,11 +173,11 @@ def open_database(path: Path, read_only: bool) -> tuple[sqlite3.Connection, int]
             connection.execute("PRAGMA secure_delete = OFF")  # otherwise pruning writes each page again
         if read_only and format_version == 1:
             connection.executescript(_FORMAT_1_VIEWS)
-        elif not read_only and format_version < ARCHIVE_FORMAT_VERSION:
+        elif not read_only and format_version < SCHEMA_FORMAT_VERSION:
             changes = "".join([_FORMAT_1_SCHEMA, _FORMAT_2_CHANGES, "", _FORMAT_4_CHANGES][format_version:])
             connection.executescript(
-                f"BEGIN IMMEDIATE; {changes} PRAGMA user_version = {ARCHIVE_FORMAT_VERSION}; "
-                f"PRAGMA application_id = {ARCHIVE_FORMAT_VERSION};"
+                f"BEGIN IMMEDIATE; {changes} PRAGMA user_version = {SCHEMA_FORMAT_VERSION}; "
+                f"PRAGMA application_id = {SCHEMA_FORMAT_VERSION};"
             )
     except BaseException:
         connection.close()

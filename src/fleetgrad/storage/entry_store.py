@@ -14,6 +14,7 @@ from fleetgrad.coordinator.entries import Entry, Round, decode_entry, hash_entry
 from fleetgrad.coordinator.state import State
 from fleetgrad.storage.admin_index import AdminIndex, AdminRecord, create_admin_record
 from fleetgrad.storage.archive_database import ArchiveDatabase
+from fleetgrad.storage.archive_schema import raise_format_version
 from fleetgrad.storage.history import PrunedHistory
 from fleetgrad.storage.partition_store import PartitionStore
 from fleetgrad.storage.record_table import RecordTable
@@ -102,6 +103,7 @@ class EntryStore:
         execute, data = self._database.connection.execute, msgspec.msgpack.encode(self.state)
         execute("INSERT OR REPLACE INTO state VALUES (1, ?, ?)", (self.state.head_index, data))
         execute("INSERT OR REPLACE INTO state_checksums VALUES (1, ?)", (zlib.crc32(data),))
+        raise_format_version(self._database.connection, self.state.log_format)
 
     def read_entries(self, first_index: int, max_count: int) -> list[bytes]:
         """Return the encoded entries from `first_index` on, which may be newer than `state`."""

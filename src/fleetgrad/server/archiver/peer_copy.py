@@ -62,14 +62,15 @@ class ArchiveFileServer:
         return not is_busy
 
     async def handle_request(self, request: web.Request) -> web.StreamResponse:
-        if int(request.query.get("max_format_version", 0)) < ARCHIVE_FORMAT_VERSION:
-            raise web.HTTPNotAcceptable(text=f"the archive has format_version={ARCHIVE_FORMAT_VERSION}")
         connection = sqlite3.connect(self._path, timeout=0.5, isolation_level=None, check_same_thread=False)
         with contextlib.closing(connection):
             async with self._write_lock:
                 if not await asyncio.to_thread(self._freeze_file, connection):
                     self.is_blocked.set()
                     raise web.HTTPServiceUnavailable(text="a long read transaction blocks the checkpoint")
+            [(format_version,)] = connection.execute("PRAGMA user_version").fetchall()
+            if int(request.query.get("max_format_version", 0)) < format_version:
+                raise web.HTTPNotAcceptable(text=f"the archive has {format_version=}")
             response = web.StreamResponse()
             response.content_length = file_bytes = os.fstat(self._descriptor).st_size
             await response.prepare(request)

@@ -35,7 +35,7 @@ from fleetgrad.server.replica_history import create_replica_history
 from fleetgrad.server.timeline import log_phase
 from fleetgrad.storage.archive import Archive, ChainError
 from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
-from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION
+from fleetgrad.storage.archive_schema import get_format_version
 from fleetgrad.storage.commit_log import MAX_ENTRY_BYTES, CommitLog, CorruptLogError, EtcdError, TrimmedError
 from fleetgrad.storage.snapshot import PrunedHistoryError
 
@@ -82,7 +82,7 @@ class Archiver:
             archive.head_hash,
             0,
             config.archive_path.stat().st_ino,
-            format_version=ARCHIVE_FORMAT_VERSION,
+            format_version=get_format_version(archive.state.log_format if archive.head_index else 1),
             first_index=archive.first_index,
             membership=archive.state.membership if archive.head_index else None,
         )
@@ -295,5 +295,9 @@ class Archiver:
             self.status, head_index=self._archive.head_index, head_hash=self._archive.head_hash
         )
         self.state = self._archive.entries.state
-        self.status = replace(self.status, membership=self.state.membership if self.state else None)
+        if self.state:
+            format_version = get_format_version(self.state.log_format)
+            self.status = replace(
+                self.status, membership=self.state.membership, format_version=format_version
+            )
         self.on_append()
