@@ -1,5 +1,4 @@
 import ctypes
-import multiprocessing
 import os
 import subprocess
 import sys
@@ -18,7 +17,7 @@ class ProcessReporter:
 
     def kill_parent_and_keep_gil(self):
         library = ctypes.PyDLL(None)
-        library.kill(multiprocessing.parent_process().pid, 9)
+        library.kill(os.getppid(), 9)
         library.sleep(90)
 
     def clear_episodes(self):
