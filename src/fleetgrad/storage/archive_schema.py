@@ -139,9 +139,8 @@ def _connect(path: Path, read_only: bool) -> sqlite3.Connection:
 
 def _read_format_version(connection: sqlite3.Connection) -> int:
     """The header has no checksum, so a later format that damage could explain needs its second copy."""
-    format_version: int
     query = "SELECT * FROM pragma_user_version, pragma_application_id"  # one snapshot, also during a write
-    [(format_version, second_copy)] = connection.execute(query).fetchall()
+    format_version, second_copy = map(int, connection.execute(query).fetchall()[0])
     known_versions = range(1, ARCHIVE_FORMAT_VERSION + 1)
     if (format_version, second_copy) in ((1, 5), (4, 5), (5, 4)):  # one flipped bit gives a known format
         raise sqlite3.DatabaseError(f"its header has {format_version=}, but application_id={second_copy}")
