@@ -25,7 +25,7 @@ from fleetgrad.server.supervisor.markers import MarkerStore
 from fleetgrad.server.supervisor.reconciler import format_peer_url
 from fleetgrad.server.supervisor.reports import DatabaseState, EtcdRole
 from fleetgrad.storage.archive import Archive
-from fleetgrad.storage.commit_log import NoQuorumError
+from fleetgrad.storage.commit_log import CorruptLogError, EtcdError, NoQuorumError
 from fleetgrad.storage.etcd_binary import find_etcd_binary
 from tests.cluster.harness import (
     RETAINED_ENTRY_COUNT,
@@ -231,17 +231,40 @@ def test_majority_with_the_same_diverged_database_is_exposed_by_the_archives(clu
         cluster.commit_entries(1, timeout_seconds=5)
 
 
+def corrupt_served_entry(cluster, name, index):
+    """Corrupt the entry at `index` in the database file of a running etcd member, until a read fails.
+
+    A concurrent bbolt commit can write an intact copy to a new page. A read waits for that commit.
+    """
+
+    def corrupt_if_intact():
+        try:
+            (entry,) = cluster.call_log(name, lambda log: log.read_entries(index, 1))
+        except EtcdError as error:
+            return isinstance(error, CorruptLogError)
+        assert entry == cluster.committed[index - 1]
+        corrupt_entry(cluster.configs[name].etcd_path / "member" / "snap" / "db", entry)
+        return False
+
+    wait_until(corrupt_if_intact)
+
+
 @pytest.mark.fault
 def test_corrupt_value_in_etcd_is_never_archived(cluster):
     cluster.assert_recovered()
     member_id = cluster.get_member_id(B)
-    cluster.signal_process(B, "archiver", signal.SIGSTOP)
+    # After a request to etcd times out, B's archiver would copy the entry from a running peer's archiver.
+    for name in (A, B, C):
+        cluster.signal_process(name, "archiver", signal.SIGSTOP)
     database_path = cluster.configs[B].etcd_path / "member" / "snap" / "db"
     for _ in range(2):  # etcd can serve its most recent write from memory.
         cluster.commit_entries(1, [B], size=3000)
         wait_until(lambda: cluster.committed[-1] in database_path.read_bytes())
-    corrupt_entry(database_path, cluster.committed[-2])
+    corrupt_served_entry(cluster, B, len(cluster.committed) - 1)
     cluster.signal_process(B, "archiver", signal.SIGCONT)
+    cluster.wait_for_report(B, lambda report: report.archive and report.archive.corrupt_read_time > 0)
+    for name in (A, C):
+        cluster.signal_process(name, "archiver", signal.SIGCONT)
     wait_until(lambda: member_id not in {member.id for member in cluster.list_members(A)})
     cluster.assert_recovered()
 
