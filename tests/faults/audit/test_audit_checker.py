@@ -20,12 +20,12 @@ from fleetgrad.protocol.messages import OutcomeCode, RefusalReason
 from tests.faults.audit.checker import audit_history
 from tests.faults.audit.log import Log
 from tests.faults.audit.permissions import compute_rollout_rank
-from tests.faults.model.replicas import SERVER_PRIVATE_KEY
+from tests.faults.model.replicas import SERVER_PRIVATE_KEY, ModelReplica
 from tests.faults.model.schedule import _Schedule
 
 
 def record_history(seed, has_lease_faults=False):
-    schedule = _Schedule(seed, has_icmp_errors=False)
+    schedule = _Schedule(seed, has_icmp_errors=False, replica_type=ModelReplica)
     if has_lease_faults:
         schedule.schedule_lease_faults(10)
     schedule.run_faulty_rounds(10)
