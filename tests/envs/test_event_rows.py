@@ -223,6 +223,15 @@ def test_row_without_an_event_must_not_contradict_the_clocks(tmp_path, header):
     assert read_event_hours([1, 2, *range(4, 25)]) == [17]
 
 
+def test_unparsable_row_without_an_event_does_not_disable_the_clock_check(tmp_path):
+    """restore2-3."""
+    files = InputFiles(tmp_path, "America/Denver", date(2026, 3, 8))
+    text = "date,start,end,is_event\n2026-03-08,18:00,19:00,1\n2026-03-08,TBD,TBD,0\n"
+    assert files.read_event_hours(f"{text}2026-03-08,1:00,2:00,0\n") == [17]
+    with pytest.raises(InputError, match="daylight saving skips"):
+        files.read_event_hours(f"{text}2026-03-08,2:00,3:00,0\n")
+
+
 def test_hour_ending_that_the_clocks_repeat_is_refused(tmp_path):
     files = InputFiles(tmp_path, first_day=date(2026, 11, 1))
     with pytest.raises(InputError, match="occurs twice"):

@@ -8,4 +8,4 @@ Found by a model tester. With `end_date`, an hour-ending row lasted 49 hours. A 
 
 **Test.** tests/envs/test_event_rows.py::test_row_without_an_event_must_not_contradict_the_clocks
 
-**Cost.** A table with 24 local hours on every day needs `time_zone`. If the times of a row without an event cannot be parsed, those rows are not checked.
+**Cost.** A table with 24 local hours on every day needs `time_zone`. A row without an event whose times cannot be parsed is not checked.

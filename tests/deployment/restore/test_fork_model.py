@@ -1,27 +1,27 @@
-"""A state machine of backups, outages and restores, each on a new machine, through the command line.
+"""A state machine of backups, moves, outages and restores, each on a new machine, through the command line.
 
 `test_takeover_model.py` interleaves the steps of takeovers. This one covers the choice between a takeover and
 a fork.
 """
 
-import contextlib
 import itertools
 import shutil
+import threading
 from functools import partial
+from pathlib import Path
 
 import pytest
 from hypothesis import settings
 from hypothesis import strategies as st
 from hypothesis.stateful import RuleBasedStateMachine, rule, run_state_machine_as_test
 
-from fleetgrad.deployment.restore import staging
+from fleetgrad.deployment.restore import earlier_forks, staging
 from fleetgrad.deployment.restore.takeover import start_epoch
 from fleetgrad.errors import InputError
-from fleetgrad.repository.errors import FencedError
 from fleetgrad.repository.forks import write_fork_record
-from fleetgrad.repository.stores import open_store
+from fleetgrad.repository.stores import DirectoryStore, open_store
 from tests.deployment.restore.harness import suspend_repository
-from tests.server.operator_harness import ArchiveCluster
+from tests.deployment.restore.moving_cluster import MovingCluster, hide_directories
 
 indexes = st.integers(0, 3)
 
@@ -36,8 +36,10 @@ class ForkMachine(RuleBasedStateMachine):
         super().__init__()
         self.monkeypatch, self.outcomes = monkeypatch, outcomes
         """`outcomes` gets (abandons_forks, has_forks) of each takeover."""
-        monkeypatch.setenv("XDG_STATE_HOME", str(root / "state"))
-        self.cluster, self.numbers = ArchiveCluster(root, monkeypatch), itertools.count()
+        self.cluster, self.numbers = MovingCluster(root, monkeypatch), itertools.count()
+        self.cluster.upload_log()
+        self.urls, self.writer_directory = [self.cluster.repository_url], self.cluster.directory
+        """The repositories of the log that takeovers continue, and the cluster that writes the last one."""
         self.directories, self.backups = [self.cluster.directory], [self.cluster.create_backup()]
         self.confirmed_urls, self.max_version = {}, 0
         """The repository that confirmed the enrolment of each device."""
@@ -51,14 +53,24 @@ class ForkMachine(RuleBasedStateMachine):
     @rule(index=indexes)
     def enrol_device(self, index):
         url, name = self.select_cluster(index), f"device-{next(self.numbers)}"
-        with contextlib.suppress(FencedError):
+        try:
             self.cluster.run_command("agents", "enrol", self.cluster.write_devices({name: "north"}))
+        except InputError as error:
+            assert "this cluster is fenced" in str(error)
+        else:
             self.confirmed_urls[name] = url
 
     @rule(index=indexes)
     def create_backup(self, index):
         if self.select_cluster(index) == self.cluster.repository_url:
             self.backups.append(self.cluster.create_backup(f"backup-{next(self.numbers)}"))
+
+    @rule()
+    def move_repository(self):
+        self.cluster.open_cluster(self.writer_directory)
+        self.cluster.move_repository(f"repository-{next(self.numbers)}")
+        self.cluster.repository_url = self.cluster.archive.state.repository.url
+        self.urls.append(self.cluster.repository_url)
 
     def run_takeover(self, restore, abandons_forks):
         """Return the report of `restore`, or None if it is refused because of a fork, as it must be."""
@@ -72,7 +84,7 @@ class ForkMachine(RuleBasedStateMachine):
             return None
         assert abandons_forks or not self.fork_urls, "abandoned a fork without --abandon-forks"
         self.outcomes.add((abandons_forks, bool(self.fork_urls)))
-        self.fork_urls = []
+        self.fork_urls, self.writer_directory = [], self.cluster.directory
         return report
 
     @rule(index=indexes, has_outage=st.booleans(), abandons_forks=st.booleans())
@@ -80,7 +92,7 @@ class ForkMachine(RuleBasedStateMachine):
         restore = partial(self.cluster.restore_backup, self.backups[-1 - index % len(self.backups)])
         try:
             if has_outage:
-                with suspend_repository(self.cluster):
+                with hide_directories(*self.urls):
                     report = restore("--fork")
                 self.fork_urls.append(report["repository"])
             elif not (report := self.run_takeover(partial(restore, "--take-over"), abandons_forks)):
@@ -108,7 +120,7 @@ class ForkMachine(RuleBasedStateMachine):
         if not has_outage:
             names = self.cluster.read_state()[0]
             for name, url in self.confirmed_urls.items():
-                is_named = url != self.cluster.repository_url and f"repository={url}" in report["warning"]
+                is_named = url not in self.urls and f"repository={url}" in report["warning"]
                 assert name in names or is_named, "silently lost a confirmed write"
             assert report["version"] > self.max_version
         self.max_version = max(self.max_version, report["version"])
@@ -176,3 +188,50 @@ def test_takeover_of_release_0_8_0_has_abandoned_the_forks_below_its_version(tmp
         patch.setattr(staging, "start_epoch", lambda *arguments: start_epoch(*arguments[:-1]))
         machine.take_over(abandons_forks=True)
     machine.take_over(abandons_forks=False)
+
+
+def create_fork_from_before_a_move(tmp_path, monkeypatch):
+    machine = ForkMachine(tmp_path, monkeypatch, set())
+    machine.move_repository()
+    machine.restore_backup(0, has_outage=True, abandons_forks=False)
+    return machine
+
+
+def test_takeover_is_refused_after_a_fork_from_before_a_move(tmp_path, monkeypatch):
+    """t-losses-1."""
+    machine = create_fork_from_before_a_move(tmp_path, monkeypatch)
+    for abandons_forks in (False, True, False):
+        machine.take_over(abandons_forks)
+    assert machine.outcomes == {(False, True), (True, True), (False, False)}
+
+
+def test_takeover_of_a_fork_ignores_its_own_record(tmp_path, monkeypatch):
+    machine = create_fork_from_before_a_move(tmp_path, monkeypatch)
+    cluster = machine.cluster
+    recovery_key_path = cluster.directory / "authority" / "recovery.key"
+    report = cluster.restore_backup(machine.fork_urls[0], "--take-over", "--recovery-key", recovery_key_path)
+    assert "lacks the changes" not in report["warning"]
+
+
+@pytest.mark.parametrize("fault", ["lost", "blocked", "damaged"])
+def test_unreadable_earlier_repository_only_adds_a_warning(tmp_path, monkeypatch, fault):
+    machine = create_fork_from_before_a_move(tmp_path, monkeypatch)
+    first_url, is_released, list_names = machine.urls[0], threading.Event(), DirectoryStore.list_names
+
+    def list_names_after_release(store, prefix):
+        if store.url == first_url:
+            is_released.wait()
+        return list_names(store, prefix)
+
+    if fault == "lost":
+        shutil.rmtree(first_url)
+    elif fault == "damaged":
+        next(Path(first_url, "forks").iterdir()).write_bytes(b"{")
+    else:
+        monkeypatch.setattr(earlier_forks, "_TIMEOUT_SECONDS", 0.1)
+        monkeypatch.setattr(DirectoryStore, "list_names", list_names_after_release)
+    try:
+        warning = machine.cluster.take_over()["warning"]
+    finally:
+        is_released.set()
+    assert "would be missed" in warning and f"repository={first_url}" in warning

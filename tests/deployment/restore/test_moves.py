@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from fleetgrad.deployment.restore.source_log import SourceLog
 from fleetgrad.deployment.restore.staging import StagedRestore
 from fleetgrad.errors import InputError, UnconfirmedChangeError
 from fleetgrad.repository.errors import FencedError, RepositoryError, UnreachableRepositoryError
@@ -330,3 +331,19 @@ def test_new_server_key_without_a_root_key_still_copies_the_pruned_rounds(
         cluster.restore_source(cluster.root / "new", "--take-over", "--replace-server-key")
     cluster.copy_history()
     assert cluster.verify_repository(cluster.root / "new")["has_whole_history"]
+
+
+def test_fork_with_a_new_server_key_and_no_root_key_still_copies_the_pruned_rounds(tmp_path, monkeypatch):
+    """t-losses-2."""
+    monkeypatch.setattr("fleetgrad.deployment.creation.create_first_keys", lambda *_: None)
+    cluster = MovingCluster(tmp_path, monkeypatch)
+    cluster.enrol_device("a")
+    cluster.commit_rounds()
+    assert cluster.prune_archive()
+    backup = cluster.create_backup()
+    with monkeypatch.context() as patch:
+        patch.setattr(SourceLog, "_find_write_error", lambda _: "the repository is read-only")
+        report = cluster.restore_source(backup, "--fork", "--replace-server-key")
+    cluster.copy_history()
+    shutil.copy(cluster.directory / "authority" / "recovery.key", cluster.root)
+    assert cluster.verify_repository(report["repository"])["has_whole_history"]

@@ -5,6 +5,7 @@ import sys
 from collections.abc import Iterator
 
 from fleetgrad.coordinator.entries import RestoreKind
+from fleetgrad.deployment.restore.earlier_forks import read_earlier_forks
 from fleetgrad.deployment.restore.request import RestoreRequest
 from fleetgrad.deployment.restore.server_keys import RestoreKeys
 from fleetgrad.errors import InputError
@@ -55,6 +56,7 @@ class SourceLog:
         self.deployment: Deployment | None = None
         """That of the last repository that could be read."""
         self.forks: list[ForkRecord] = []
+        self.earlier_fork_errors: list[str] = []
         self.open_predecessor: tuple[Repository, Closure] | None = None
         """The repository that an interrupted move has yet to close."""
 
@@ -146,6 +148,11 @@ class SourceLog:
                 with contextlib.suppress(RepositoryError):
                     check_repository_id(store := open_store(link.url), link.repository_id)
                     self.forks += read_fork_records(store)
+        if request.kind is not RestoreKind.TEST:
+            link = self._archive.state.repository
+            skipped_ids = {*self._repositories, *([link.repository_id] if link else [])}
+            forks, self.earlier_fork_errors = read_earlier_forks(self._archive, skipped_ids)
+            self.forks += forks
 
     def _find_write_error(self) -> str:
         """Probe each repository that a takeover would write. That changes no object."""

@@ -158,6 +158,10 @@ class StagedRestore:
         if request.replaces_server_key and request.kind is not RestoreKind.TEST and archive.state.keys:
             self.warnings.append("no device follows to the new server key until `fleetgrad keys replace`")
         self._known_version = request.min_version
+        self.warnings += (
+            f"a fork that only an earlier repository records would be missed, because {error}"
+            for error in source.earlier_fork_errors
+        )
         new_forks = _select_new_forks(archive, [*list_earlier_restores(public_keys), *source.forks])
         self._new_fork_versions = tuple(sorted({fork.version for fork in new_forks}))
         for fork in {fork.version: fork for fork in (*new_forks, *source.forks)}.values():
@@ -262,6 +266,9 @@ class StagedRestore:
         known_version = self._known_version
         if self._request.kind is RestoreKind.COPY:
             known_version = _estimate_unknown_version(max(known_version, self._archive.state.version))
+        links = self._rewrap_links() if self._request.kind is RestoreKind.COPY else ()
+        if links:  # they are wrapped by the key of `_secrets`
+            self._derives_server_key = False
         self._archive.append_entries(
             create_restore_entries(
                 self._archive,
@@ -271,6 +278,7 @@ class StagedRestore:
                 None,
                 self._request.replaces_server_key,
                 self._deployment.replicas,
+                earlier_repositories=links,
             )
         )
         if self._request.kind is RestoreKind.TEST:

@@ -39,6 +39,9 @@ def _refuse_skipped_times(
         times = TimeColumns(table, roles, config.time_zone, config.events_format)
         intervals = times.parse_intervals()
     except InputError:
+        if (row_count := len(table.line_numbers)) > 1:  # bisect, so that only the invalid rows are skipped
+            for indexes in (range(row_count // 2), range(row_count // 2, row_count)):
+                _refuse_skipped_times(table.select_rows(list(indexes)), roles, config, hour_starts)
         return
     is_used = (hour_starts.min() <= intervals.starts) & (intervals.starts <= hour_starts.max())
     times.require_exact_starts(intervals, intervals.is_skipped & is_used)
