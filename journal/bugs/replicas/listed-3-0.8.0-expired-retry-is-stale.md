@@ -14,7 +14,7 @@ Found by a model that read the records of that release.
 | Decide by the reported release | Only fetches and polls have a report, and they may go to another gateway |
 | **A section in the request** | 3 bytes for each submission. Replicas of 0.8.0 skip it |
 
-**Remaining.** Earlier firmware still gets `STALE`, as does a request that has no room for the section.
+**Remaining.** Earlier firmware still gets `STALE`, as does a request that has no room for the section. During a rolling upgrade, a replica of 0.8.0 answers `STALE` to any firmware.
 
 **Test.** `test_retry_of_an_expired_submission_gets_expired`, in tests/agent/test_links.py and tests/c_client/test_state_machine.py, and `test_old_device_is_refused_and_catches_up_without_the_repository`.
 Both history checkers accept `EXPIRED` exactly where they accepted `STALE` for an expired number.

@@ -9,3 +9,8 @@
 **Fix.** The test pauses the peers' archivers too, until the replica reports the corrupt read. It also confirms that etcd serves the corrupt value before the archiver resumes, since a concurrent bbolt commit could write an intact copy to a new page. That second race was not observed.
 
 **Test.** tests/cluster/test_recovery.py
+
+**Review.** A model reviewer that did not write the change (bb21a979) read it and ran the test once: it is at least as strict as before.
+It corrupts the same entry, keeps its limits and workload, and still requires the member's replacement and that every archive equals the committed log.
+It now also requires that etcd serves the corrupt value and that the archiver reads and refuses it, so a replacement for another reason no longer suffices.
+The peers' archivers now resume after the corrupt read, so the first attempt to copy from them can time out before one succeeds.

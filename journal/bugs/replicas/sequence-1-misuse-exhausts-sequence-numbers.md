@@ -1,6 +1,6 @@
 # sequence-1: a leaked key can use up a device's sequence numbers
 
-Open. It is the price of bounded space (journal/decisions/bounded-archive.md).
+Open. It came with the bound on space (journal/decisions/bounded-archive.md). It is unfixed, not unfixable: an epoch in each submission's ID would fix it, and has not been attempted.
 
 An archive keeps at most 64 ranges of used numbers for each device, and closes the smallest gaps beyond that. Someone with the device's key
 can halve each of the 63 open gaps, wait until those numbers have joined the ranges, and repeat. After about 15 repetitions and 1,000
@@ -21,6 +21,6 @@ Test: `tests/known_issues/test_sequence_numbers.py`.
 **Review for 0.9.0: no promise is affected.** Whoever holds a device's key is that device, which is then one of the compromised agents. No submission is applied twice, each refusal is explicit,
 and no other device loses anything. The cost is one enrolment under a new name, for a device that needs a new key anyway.
 
-No rule for merging ranges can prevent it: the ranges must cover every decided number, and each midpoint halves a gap. Only refusing such numbers can.
+No rule for merging ranges can prevent it: the ranges must cover every decided number, and each midpoint halves a gap. With today's ID, only refusing such numbers can.
 A gateway could hold, for a device with 64 ranges, only a number within 4,096 of a range, so that the misuse needed about 1,000,000 submissions. That refusal cannot be terminal, because recording it would split the gap.
 Released firmware retries a number until its outcome is terminal, so an honest device that chose such a number would be blocked for ever. It was not built.

@@ -12,8 +12,10 @@ Found by a model tester. Open. The original was moved away, and a cold copy ran 
 The clone has the original's keys, cluster ID, log and path. So both histories leave the same backup and the same copies, and a restore gives both the same result.
 Refusing both would fail every restore without `--receipts` after the loss of that directory. Two receipts at one index do not show a clone, because a write that changes nothing also has a receipt.
 
-**Test.** tests/known_issues/test_unrecorded_restore_evidence.py::test_restore_ignores_a_deleted_clone_that_had_the_path_of_the_original, a strict expected failure.
+**Test.** None shows what remains, because the store cannot tell the clone from the original. The earlier expected-failure test no longer exists. The history `clone` in tests/deployment/restore/test_histories.py covers the case in which the original writes first.
 
 **Review for 0.9.0: no fix is possible for a clone with the store's credentials.** Since 0.8.0 a restore reads the repository, and what remains is that such a clone fences the original if it writes first.
 The store sees the same requests from a clone as from the original after a move to other machines, which must work. A machine's identity would refuse that move too, and a cloned image has the same one.
-No confirmed change is lost: the repository has every change that the original confirmed before the fence, and the original confirms none afterwards. A second cluster with all secrets is not a crash, and so is outside the brief's model.
+No confirmed command is lost: the repository has every command that the original confirmed before the fence, and the original confirms none afterwards.
+That covers only commands, as a model tester noted. No round waits for an upload, so the repository can lack the original's last versions, and submissions for which devices got `APPLIED`.
+A second cluster with all secrets is not a crash, and so is outside the brief's model.

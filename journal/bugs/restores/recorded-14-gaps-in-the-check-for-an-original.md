@@ -15,4 +15,4 @@ taken. The item's undetectable disk rollbacks are outside the fault model, and r
 
 **Review for 0.9.0: the remainder is outside the fault model.** The brief's replicas crash or lose their disks. One that resumes from an earlier memory snapshot instead retracts its acknowledgements and keeps voting,
 which no protocol with a majority of three tolerates: with the entry's other holder cut off, it forms a quorum that lacks the entry. Its memory and disk equal those of a replica that was only paused, and a clock's jump follows both.
-A hypervisor's generation ID tells the two apart, but etcd votes as soon as it runs, so only etcd itself could check it in time. No fix was built.
+A hypervisor's generation ID tells the two apart, but etcd votes as soon as it runs, so the supervisor's poll could come too late. Whether a check outside etcd could act in time is unproven either way, as a model tester noted. No fix was attempted.
