@@ -28,6 +28,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [bounded-state](decisions/bounded-state.md): Bounded state and fast repair
 - [budget-across-restarts](decisions/budget-across-restarts.md): No request relies on the wall clock, or on a credit that each restart renews
 - [building-task](decisions/building-task.md): The building task
+- [bulk-write-pipeline](decisions/bulk-write-pipeline.md): Large enrolments are pipelined, and a label's devices are revoked by index
 - [c-client](decisions/c-client.md): A C client as a test of the specification
 - [c-state-machine](decisions/c-state-machine.md): The C client is one state machine, run by a daemon that the commands start
 - [calibration-bias](decisions/calibration-bias.md): Remove the known biases between members and devices, and bound the others with a ridge
@@ -43,7 +44,9 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [complete-disks](decisions/complete-disks.md): Let every complete disk vote, and queue the others
 - [concentration-bound](decisions/concentration-bound.md): A tighter concentration bound
 - [concurrent-ci-suites](decisions/concurrent-ci-suites.md): CI runs its suites concurrently, each on cores of its own
+- [concurrent-step](decisions/concurrent-step.md): A large round's step runs its independent stages in threads
 - [confirmation-interval](decisions/confirmation-interval.md): Confirm the head every 0.06 s
+- [confirmed-steps](decisions/confirmed-steps.md): A long step needs the fleet's confirmation
 - [containers](decisions/containers.md): Identify a disk by its sentinel's birth time, and start empty volumes from the repository
 - [contradictions](decisions/contradictions.md): Contradictions between the documents of 0.6.0
 - [controller-inputs](decisions/controller-inputs.md): A control loop that cannot fail
@@ -72,6 +75,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [fleet-peak](decisions/fleet-peak.md): Keeping the fleet's peak down with only gradients on the uplink
 - [forks](decisions/forks.md): A restore of a backup takes over its repository, and forks only if it cannot read it
 - [free-text-in-events](decisions/free-text-in-events.md): Text in an events file is harmless only if a closed grammar explains it
+- [full-size-0.9.0](decisions/full-size-0.9.0.md): Where the time goes in 0.9.0, before and after the speed work
 - [gateway-request-path](decisions/gateway-request-path.md): The gateway caches catch-ups and keys, draws slots on arrays, and still decides one request at a time
 - [generated-fleet](decisions/generated-fleet.md): Test the target size with lightweight devices on the agent's own planner, beside real agents
 - [group-dissent](decisions/group-dissent.md): A group that exceeds any coalition overrules the simulator
@@ -81,6 +85,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [idle-probe-connection-outlasts-a-partition](decisions/idle-probe-connection-outlasts-a-partition.md): A supervisor's idle connection outlasted a partition
 - [incremental-mirror](decisions/incremental-mirror.md): Mirror pending submissions by cursor, in rounds of up to 5,000 rows
 - [independent-plants](decisions/independent-plants.md): Independent plants
+- [ingest-beside-busy-processes](decisions/ingest-beside-busy-processes.md): Ingest beside busy processes is limited by the step's share of a core
 - [ingest-limits](decisions/ingest-limits.md): What limits ingest
 - [job-in-the-log](decisions/job-in-the-log.md): The job in the log
 - [job-safety-validator](decisions/job-safety-validator.md): One validator refuses unsafe jobs, at creation, at an update and at `training configure`
@@ -88,6 +93,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [large-fleet-administration](decisions/large-fleet-administration.md): Enrolment streams through a spool, and operators' queries read columns instead of rows
 - [late-versions](decisions/late-versions.md): Late versions: storms, restarts, partitions and carrier outages
 - [layout](decisions/layout.md): Packages by process, and the size of `make test`
+- [leader-placement](decisions/leader-placement.md): Both leaders move to the most central replica, and the pull arrives at the close
 - [leads](decisions/leads.md): Testers' leads
 - [learner-constants](decisions/learner-constants.md): The manual states the learner's methods and proofs, and the journal keeps its constants
 - [learner-election](decisions/learner-election.md): Electing the learner
@@ -142,6 +148,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [safe-start](decisions/safe-start.md): A version 0 that imitates the schedule
 - [sampled-slots](decisions/sampled-slots.md): Sample a large fleet's slots with a draw that a device learns only by being seen
 - [server-key](decisions/server-key.md): A leaked server key, and labels on the metrics port
+- [shared-confirmations](decisions/shared-confirmations.md): One confirmation for a replica's workers, and overlapping ones far from etcd's leader
 - [shipped-controller](decisions/shipped-controller.md): Simulating the controller that ships
 - [shutdown](decisions/shutdown.md): Tasks that outlive their session
 - [silent-failover](decisions/silent-failover.md): Failover after a silent failure
@@ -159,7 +166,9 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [store-timeouts](decisions/store-timeouts.md): Timeouts and failures of the S3 store
 - [suspects](decisions/suspects.md): Ranking suspect devices
 - [table-checkpoints](decisions/table-checkpoints.md): The device table is in memory, with immutable checkpoints
+- [table-rebuild](decisions/table-rebuild.md): Recovering and reading a device table of 10,000,000 rows
 - [tail-weights](decisions/tail-weights.md): Rows lose weight in the tails of the fleet's excess variance
+- [takeover-speed](decisions/takeover-speed.md): A restore loads its devices in bulk, and still replays every round
 - [targeted-attacks](decisions/targeted-attacks.md): Targeted attacks
 - [task-defaults](decisions/task-defaults.md): Default settings for other tasks
 - [terminal-outcomes](decisions/terminal-outcomes.md): Terminal outcomes are lookups in the log
@@ -242,12 +251,14 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [listed-27](bugs/audits/listed-27-0.8.0-lost-decision-test.md),
 [listed-32](bugs/audits/listed-32-0.8.0-refusals-after-a-release.md),
 [listed-33](bugs/audits/listed-33-weak-tests.md),
+[observed-1](bugs/audits/observed-1-child-processes-leaders-and-forks.md),
 [recorded-9](bugs/audits/recorded-9-earlier-releases-break-promises.md),
 [recorded-30](bugs/audits/recorded-30-reduced-load-and-slow-markers.md),
 [recorded-32](bugs/audits/recorded-32-old-fleet-crashed-in-audit.md),
 [recorded-37](bugs/audits/recorded-37-paths-never-run.md),
 [review-17](bugs/audits/review-17-0.8.0-audit-without-commands.md),
-[review-19](bugs/audits/review-19-0.8.0-starved-branches.md)
+[review-19](bugs/audits/review-19-0.8.0-starved-branches.md),
+[scale-1](bugs/audits/scale-1-0.8.0-generator-crashed-on-a-revoked-fetch.md)
 
 ### c-client
 
@@ -276,6 +287,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [signal-1](bugs/c-client/signal-1-request-loop-as-pid-1.md),
 [signal-2](bugs/c-client/signal-2-queued-stop-unread.md),
 [signal-3](bugs/c-client/signal-3-pause-extends-wait.md),
+[t-losses-3](bugs/c-client/t-losses-3-earlier-program-crashes-on-expired.md),
 [thermostat-2](bugs/c-client/thermostat-2-c-fetch-repeats-rollback.md),
 [thermostat-3](bugs/c-client/thermostat-3-settings-without-status.md),
 [trial-3](bugs/c-client/trial-3-submit-erases-unsaved-fault.md)
@@ -312,6 +324,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [reports-11](bugs/commands/reports-11-partial-enrolment.md),
 [restore-8](bugs/commands/restore-8-0.8.0-operator-trusts-old-authority.md),
 [review-11](bugs/commands/review-11-0.8.0-ended-ramps-count.md),
+[scale-2](bugs/commands/scale-2-0.8.0-rollout-commands-slowed-an-enrolment.md),
 [scale-2](bugs/commands/scale-2-large-rollback.md),
 [stop-1](bugs/commands/stop-1-0.8.0-new-spelling-escapes.md),
 [stop-8](bugs/commands/stop-8-0.8.0-unused-spelling-ramp.md),
@@ -326,7 +339,8 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [tools-10](bugs/commands/tools-10-0.8.0-rotation-blocks-commands.md),
 [user-10](bugs/commands/user-10-0.8.0-label-letter-case.md),
 [user-11](bugs/commands/user-11-0.8.0-json-shares-output.md),
-[user-12](bugs/commands/user-12-0.8.0-text-formula-names.md)
+[user-12](bugs/commands/user-12-0.8.0-text-formula-names.md),
+[writes-1](bugs/commands/writes-1-0.8.0-refused-file-committed-a-batch.md)
 
 ### controller
 
@@ -414,12 +428,14 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [report-5](bugs/files/report-5-0.8.0-ungrouped-revisions.md),
 [reports-1](bugs/files/reports-1-export-column-added.md),
 [reports-8](bugs/files/reports-8-file-misreads.md),
+[restore2-3](bugs/files/restore2-3-unparsable-row-disables-clock-check.md),
 [runbook-2](bugs/files/runbook-2-dated-title-refused.md),
 [savings-3](bugs/files/savings-3-export-header-read-as-consumption.md),
 [savings-4](bugs/files/savings-4-energy-credit-column-ignored.md),
 [savings-5](bugs/files/savings-5-three-meter-file-faults.md),
 [skew-2](bugs/files/skew-2-title-unit-dropped.md),
 [skew-4](bugs/files/skew-4-unknown-title-units.md),
+[t-stops-2](bugs/files/t-stops-2-hour-ending-events.md),
 [tally-1](bugs/files/tally-1-unit-of-a-standing-charge.md),
 [tally-2](bugs/files/tally-2-export-after-underscore.md),
 [tally-3](bugs/files/tally-3-pair-of-foreign-offsets.md),
@@ -468,7 +484,10 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [attack-7](bugs/learning/attack-7-0.8.0-vote-follows-the-bound.md),
 [attack-7](bugs/learning/attack-7-fifth-overrules-right-ranges.md),
 [calibration-2](bugs/learning/calibration-2-fifth-decides-the-alert.md),
+[learner-1](bugs/learning/learner-1-0.8.0-fifth-holds-a-pilot.md),
 [learner-2](bugs/learning/learner-2-0.8.0-lag-poisons-averages.md),
+[learner-3](bugs/learning/learner-3-0.8.0-lag-in-wrong-units.md),
+[learner-4](bugs/learning/learner-4-0.8.0-pilot-overrules-right-simulator.md),
 [learning-2](bugs/learning/learning-2-0.8.0-refused-rows-calibrate.md),
 [learning-2](bugs/learning/learning-2-cached-environment-error.md),
 [learning-3](bugs/learning/learning-3-0.8.0-infinite-limit.md),
@@ -477,6 +496,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [learning-5](bugs/learning/learning-5-rare-episode-stops-training.md),
 [learning-11](bugs/learning/learning-11-outdated-settings.md),
 [learning-12](bugs/learning/learning-12-rollback-target.md),
+[listed-10](bugs/learning/listed-10-0.8.0-disclosure-and-unaudited-dependencies.md),
 [majority-2](bugs/learning/majority-2-minority-harm-under-an-overruled-simulator.md),
 [margin-1](bugs/learning/margin-1-stored-job-became-trusted.md),
 [margin-3](bugs/learning/margin-3-other-jobs-without-the-margin.md),
@@ -522,6 +542,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [dashboard-12](bugs/monitoring/dashboard-12-0.8.0-stop-has-no-confirmation.md),
 [dashboard-13](bugs/monitoring/dashboard-13-0.8.0-layout.md),
 [full-5](bugs/monitoring/full-5-0.8.0-metrics-vanish-during-ramp.md),
+[listed-9](bugs/monitoring/listed-9-0.8.0-metrics-without-tls.md),
 [recorded-11](bugs/monitoring/recorded-11-suspects-of-a-strong-coalition.md),
 [reports-4](bugs/monitoring/reports-4-malformed-missing-from-metrics.md),
 [reports-10](bugs/monitoring/reports-10-silent-devices-not-listed.md),
@@ -537,6 +558,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [backlog-2](bugs/replicas/backlog-2-partition-restarts-a-receiving-member.md),
 [backlog-3](bugs/replicas/backlog-3-slow-rejoin-over-a-narrow-link.md),
 [bound-2](bugs/replicas/bound-2-cluster-up-after-an-upgrade.md),
+[ci-1](bugs/replicas/ci-1-0.8.0-damaged-entry-unnoticed.md),
 [cluster-1](bugs/replicas/cluster-1-slow-leader-disk.md),
 [core-1](bugs/replicas/core-1-0.8.0-read-errors-leave-archives-damaged.md),
 [core-1](bugs/replicas/core-1-swapped-volumes.md),
@@ -554,11 +576,13 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [history-2](bugs/replicas/history-2-hung-rejoin-keeps-its-turn.md),
 [history-3](bugs/replicas/history-3-damaged-database-blocks-reinstatement.md),
 [ledger-1](bugs/replicas/ledger-1-outdated-member-list-blocks-rejoin.md),
+[listed-3](bugs/replicas/listed-3-0.8.0-expired-retry-is-stale.md),
 [listing-1](bugs/replicas/listing-1-unreadable-copy-keeps-voting.md),
 [load-3](bugs/replicas/load-3-slow-etcd-leader.md),
 [members-1](bugs/replicas/members-1-0.8.0-removal-waits-for-lock.md),
 [outside-8](bugs/replicas/outside-8-0.8.0-full-temporary-directory.md),
 [outside-10](bugs/replicas/outside-10-0.8.0-silent-name-server.md),
+[peer-copy-masks-a-corrupt-value-in-a-test](bugs/replicas/peer-copy-masks-a-corrupt-value-in-a-test.md),
 [placeholder-1](bugs/replicas/placeholder-1-placeholder-url-costs-quorum.md),
 [placeholder-2](bugs/replicas/placeholder-2-leftover-placeholder-blocks-rejoin.md),
 [quorum-1](bugs/replicas/quorum-1-slow-leader-with-long-election-timeout.md),
@@ -578,9 +602,11 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [reset-2](bugs/replicas/reset-2-disk-hang-during-a-rejoin.md),
 [reset-3](bugs/replicas/reset-3-periodic-crashes-cause-no-rejoin.md),
 [restart-1](bugs/replicas/restart-1-unflushed-commit-index.md),
+[restore2-2](bugs/replicas/restore2-2-empty-replica-of-0.8.0.md),
 [review-3](bugs/replicas/review-3-damaged-server-key.md),
 [review-13](bugs/replicas/review-13-0.8.0-smaller-faults.md),
 [scale-1](bugs/replicas/scale-1-hung-archiver-stops-trimming.md),
+[scale-3](bugs/replicas/scale-3-0.8.0-bulk-work-slows-devices.md),
 [scale-3](bugs/replicas/scale-3-copy-of-a-peers-disk.md),
 [segment-1](bugs/replicas/segment-1-failed-listing-stops-a-member.md),
 [segment-2](bugs/replicas/segment-2-unreadable-segment-keeps-voting.md),
@@ -607,7 +633,9 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [storage-8](bugs/replicas/storage-8-storage-only-replica.md),
 [sync-1](bugs/replicas/sync-1-crash-just-after-a-disk-hang.md),
 [sync-2](bugs/replicas/sync-2-large-entry-restarts-follower.md),
-[variant-6](bugs/replicas/variant-6-delayed-eviction.md)
+[t-restore-4](bugs/replicas/t-restore-4-downgrade-starts.md),
+[variant-6](bugs/replicas/variant-6-delayed-eviction.md),
+[verification-delays-a-rejoin](bugs/replicas/verification-delays-a-rejoin.md)
 
 ### reports
 
@@ -666,6 +694,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [chain-5](bugs/restores/chain-5-unread-copies.md),
 [chain-6](bugs/restores/chain-6-unreadable-copies.md),
 [chain-8a](bugs/restores/chain-8a-relative-receipts-path.md),
+[ci-2](bugs/restores/ci-2-0.8.0-second-fork-with-a-late-clock.md),
 [copies-1](bugs/restores/copies-1-another-account-applies-skipped-copies.md),
 [copies-2](bugs/restores/copies-2-clone-at-the-source-path.md),
 [copies-3](bugs/restores/copies-3-trial-forgets-skips.md),
@@ -741,6 +770,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [restore-9](bugs/restores/restore-9-wrong-rule-after-release.md),
 [restore-10](bugs/restores/restore-10-0.8.0-verify-misses-last-objects.md),
 [restore-11](bugs/restores/restore-11-0.8.0-unrelated-recovery-key.md),
+[restore2-1](bugs/restores/restore2-1-damaged-only-fence.md),
 [review-2](bugs/restores/review-2-0.8.0-abandoned-repository-never-closed.md),
 [review-5](bugs/restores/review-5-0.8.0-only-copy-never-uploaded.md),
 [review-epochs-1](bugs/restores/review-epochs-1-needless-conflict.md),
@@ -750,6 +780,11 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [skip-2](bugs/restores/skip-2-abandoned-epoch-hides-missed-change.md),
 [skip-3](bugs/restores/skip-3-generated-chain-accepts-lost-rollout.md),
 [storage-2](bugs/restores/storage-2-0.8.0-longer-rounds-prune.md),
+[t-losses-1](bugs/restores/t-losses-1-fork-from-before-a-move.md),
+[t-losses-2](bugs/restores/t-losses-2-fork-with-a-new-key-hides-pruned-rounds.md),
+[t-restore-1](bugs/restores/t-restore-1-killed-child-blocks-takeover.md),
+[t-restore-2](bugs/restores/t-restore-2-children-do-not-start.md),
+[t-restore-3](bugs/restores/t-restore-3-damaged-last-object.md),
 [tools-1](bugs/restores/tools-1-later-receipts-undo-earlier.md),
 [tools-2](bugs/restores/tools-2-0.8.0-partition-hides-unavailable-repository.md),
 [tools-3](bugs/restores/tools-3-0.8.0-implicit-takeover-changes-ports.md),
@@ -824,6 +859,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [recorded-33](bugs/rounds/recorded-33-stale-submissions-under-attack.md),
 [rotation-1](bugs/rounds/rotation-1-explicit-default-overridden.md),
 [sampling-1](bugs/rounds/sampling-1-outage-in-the-first-window.md),
+[table-2](bugs/rounds/table-2-stopped-learner-logs-tracebacks.md),
 [tools-6](bugs/rounds/tools-6-quarantined-submissions-applied.md)
 
 ### stop-counts
@@ -871,4 +907,8 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [stop-5](bugs/stop-counts/stop-5-0.8.0-last-spelling-only.md),
 [stop-6](bugs/stop-counts/stop-6-0.8.0-ramp-of-offline-devices.md),
 [stop-7](bugs/stop-counts/stop-7-0.8.0-earlier-stop-prolongs-wait.md),
+[stop-9](bugs/stop-counts/stop-9-wait-ignores-presumed-leases.md),
+[t-table-1](bugs/stop-counts/t-table-1-0.8.0-replaced-disk-closes-a-gap.md),
+[t-table-2](bugs/stop-counts/t-table-2-shutdown-answers-from-a-partial-table.md),
+[table-1](bugs/stop-counts/table-1-0.8.0-waiting-page-postpones-reports.md),
 [tally-4](bugs/stop-counts/tally-4-clock-ahead-hides-devices.md)
