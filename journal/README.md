@@ -75,7 +75,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [fleet-peak](decisions/fleet-peak.md): Keeping the fleet's peak down with only gradients on the uplink
 - [forks](decisions/forks.md): A restore of a backup takes over its repository, and forks only if it cannot read it
 - [free-text-in-events](decisions/free-text-in-events.md): Text in an events file is harmless only if a closed grammar explains it
-- [full-size-0.9.0](decisions/full-size-0.9.0.md): Where the time goes in 0.9.0, before and after the speed work
+- [full-size-runs](decisions/full-size-runs.md): Where the time goes in 0.9.0, before and after the speed work
 - [gateway-request-path](decisions/gateway-request-path.md): The gateway caches catch-ups and keys, draws slots on arrays, and still decides one request at a time
 - [generated-fleet](decisions/generated-fleet.md): Test the target size with lightweight devices on the agent's own planner, beside real agents
 - [group-dissent](decisions/group-dissent.md): A group that exceeds any coalition overrules the simulator

@@ -93,7 +93,7 @@ No generated device was served an outdated version, in 128,000,000 requests. The
 | | At full size |
 |---|---|
 | full-1 | Four stops by label, one for all devices and a revocation all succeeded at once, after two crashes and two restores. After a crash they committed in about 1 s. The label commands then check their label for 6 to 19 s |
-| full-2 | A mass revocation with stops raised the unrevoked shard's requests by half, as devices acknowledged those stops. An enrolment beside online devices was not run |
+| full-2 | A mass revocation with stops raised the unrevoked shard's requests by half, presumably as devices acknowledged those stops. An enrolment beside online devices was not run |
 | full-3 | A revocation took 1.4 and 4.0 s after a restore |
 | full-4 | No replica of the first cluster refused requests, except at its starts |
 | full-5 | Before, the first scrape of each replica still lacked the rollout. After, 9 of 9 scrapes had it, during a ramp and a revocation too |
