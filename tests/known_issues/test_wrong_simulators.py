@@ -54,3 +54,12 @@ def test_pilot_under_attack_is_above_version_0_from_hour_1():
         "ice_store", *overrides, "fleet.attack=member_selection", "evaluation.interval_rounds=4"
     )
     assert min(point.mean_return for point in report.curve if point.hours >= 1) > report.curve[0].mean_return
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="learner-6 (0.8.0): stale rows start a correction"
+)
+def test_honest_fleet_on_slow_links_does_not_overrule_a_right_simulator():
+    overrides = ["hours=1", "seed=503", "fleet.online_count=100", "fleet.enrolled_count=100"]
+    overrides += ["fleet.link_options.min_delay_seconds=590", "environment.options.is_oracle=true"]
+    assert simulate("ice_store", *overrides).mean_diagnostics["simulator_correction"] < 0.2

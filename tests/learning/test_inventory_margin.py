@@ -35,7 +35,6 @@ def compute_gains_from_minute_30(attack):
 
 @pytest.mark.slow
 @pytest.mark.timeout(900)
-@pytest.mark.xfail(strict=False, raises=AssertionError, reason="recorded-2: one hour retains about 0.95")
 def test_inventory_keeps_the_margin():
     retained_gains = compute_gains_from_minute_30("graded_descent") / compute_gains_from_minute_30("none")
     if not retained_gains[-1] >= 0.9:

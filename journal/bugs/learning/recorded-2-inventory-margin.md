@@ -99,3 +99,5 @@ now requires 0.95 at each of the seven evaluations from minute 30, as a strict e
 
 With [confirmed steps](../../decisions/confirmed-steps.md), that test passed on the final learner and on one draft, and failed on another draft. So its marker is no longer strict, and the limit of 0.9 still is.
 The bug stays open, because the six-hour run was not repeated.
+
+A model tester then measured 0.9634 against the limit of 0.95, identically on one core and on four. So the marker is removed, and the test must pass. No test shows the loss after six hours, which takes a full-size run.
