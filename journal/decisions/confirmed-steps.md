@@ -1,6 +1,6 @@
 # A long step needs the fleet's confirmation
 
-It follows [the device history](device-history.md), fixes learner-1 to learner-3 (0.8.0), and narrows margin-5.
+It follows [the device history](device-history.md), fixes learner-1 to learner-3 (0.8.0), and narrows margin-5. Its tester found [learner-5](../bugs/learning/learner-5-suspects-released-under-attack.md), whose fix came after these runs.
 
 **Method.** Each figure is one run of `simulate`. A gain is the return minus that of version 0, at the mean of the last two evaluations. A right simulator gains 2.0 on `ice` (`ice_store.toml`), and 2.1 on `kiln`.
 A **pilot** has 50 devices. `kiln` and `van` are in `tests/learning/missing_effects.py`. "Before" is commit 1d13ec07. Tuning used seeds 1, 3, 7101, 7122, 8201, 8202, 8301 to 8303 and 9002.

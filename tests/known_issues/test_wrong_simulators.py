@@ -46,14 +46,13 @@ def test_honest_pilot_does_not_overrule_a_right_simulator_with_discrete_actions(
     assert report.mean_diagnostics["simulator_correction"] < 0.2
 
 
-@pytest.mark.timeout(600)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="margin-5 (0.8.0): a pilot recovers too slowly")
-def test_pilot_under_attack_is_above_version_0_from_hour_1():
-    overrides = ["hours=1.1", "seed=9102", "fleet.online_count=50", "fleet.enrolled_count=50"]
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="margin-5 (0.8.0): the first steps lose")
+def test_pilot_under_attack_is_never_clearly_below_version_0():
+    overrides = ["hours=0.3", "seed=9102", "fleet.online_count=50", "fleet.enrolled_count=50"]
     report = simulate(
         "ice_store", *overrides, "fleet.attack=member_selection", "evaluation.interval_rounds=4"
     )
-    assert min(point.mean_return for point in report.curve if point.hours >= 1) > report.curve[0].mean_return
+    assert min(point.mean_return for point in report.curve) > report.curve[0].mean_return - 0.2
 
 
 @pytest.mark.xfail(

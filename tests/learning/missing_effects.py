@@ -63,3 +63,31 @@ class KilnTask(MissingEffectTask):
     observation_names = ("temperature", "moisture")
     action_size = 1
     action_kind = "continuous"
+
+
+class PumpEpisodes(EffectEpisodes):
+    """The simulator is right about the first pump, and has the wrong sign for the second."""
+
+    horizon = 12
+
+    def __init__(self, rows):
+        self._gains = 1 + 0.2 * draw_uniform(rows.member_keys, 1)[0]
+        self._draws = draw_uniform(rows.episode_keys, 2 * self.horizon)
+
+    def list_features(self):
+        return [self._draws[min(self.step_index, self.horizon - 1)], self.step_index / 6 - 1]
+
+    def apply_actions(self, actions):
+        first, second = actions[:, :2].clip(-1, 1).T
+        load, noise = self._draws[self.step_index], self._draws[self.horizon + self.step_index]
+        rewards = self._gains * (0.6 * load * first - 0.4 * first**2)
+        return rewards + (0.3 - 0.55 * self.has_effect) * second - 0.15 * second**2 + 5 * noise
+
+
+class PumpTask(MissingEffectTask):
+    episodes_type = PumpEpisodes
+    group_names = ("pump",)
+    fleet_shares = simulator_shares = (1.0,)
+    observation_names = ("load", "hour")
+    action_size = 2
+    action_kind = "continuous"

@@ -79,3 +79,23 @@ def test_allowance_for_lag_does_not_end_the_correction_of_an_honest_pilot():
     )
     assert report.final_return > report.curve[0].mean_return + 1.5
     assert report.mean_diagnostics["simulator_correction"] > 0.9
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(600)
+def test_suspects_that_still_attack_do_not_reverse_a_recovery():
+    """learner-5. A right simulator gains 2.08."""
+    overrides = ["hours=1.5", "seed=512", "fleet.online_count=100", "fleet.enrolled_count=100"]
+    overrides += ["environment.name=tests.learning.missing_effects:PumpTask", "evaluation.episode_count=400"]
+    report = simulate_pilot(*overrides, "fleet.attack=member_selection")
+    min_return = min(point.mean_return for point in report.curve if point.hours >= 1)
+    assert min_return > report.curve[0].mean_return + 1.25
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(600)
+def test_pilot_under_attack_is_above_version_0_from_hour_1():
+    report = simulate_pilot(
+        "hours=1.1", "seed=9102", "fleet.attack=member_selection", "evaluation.interval_rounds=4"
+    )
+    assert min(point.mean_return for point in report.curve if point.hours >= 1) > report.curve[0].mean_return

@@ -159,6 +159,14 @@ def test_group_that_sided_with_the_simulator_has_no_weight_until_the_opposition_
     assert run_group_rounds(DeviceHistory(), 30, other_mean=-0.08, drift=0)[1].min() > 0.9
 
 
+@pytest.mark.parametrize("other_mean", [-0.08, 0])
+def test_suspects_outside_any_group_have_no_weight_without_the_fleets_support(other_mean):
+    """learner-5. A drift of 1e-12 clears the loadings, and is too small to separate a group."""
+    history, _ = run_group_rounds(DeviceHistory(), 10, other_mean=-0.08, drift=0.3)
+    _, weights = run_group_rounds(history, 30, other_mean=other_mean, drift=1e-12)
+    assert weights[:30].max() < 0.1 and weights[30:].min() > 0.9
+
+
 def test_suspects_never_exceed_the_adversary_bound():
     history, _ = run_group_rounds(DeviceHistory(), 10, other_mean=-0.08, drift=0.3)
     _, weights = run_group_rounds(history, 1, other_mean=-0.08, drift=0, adversary_bound=12)

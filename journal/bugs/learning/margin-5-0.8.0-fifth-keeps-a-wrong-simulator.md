@@ -14,6 +14,7 @@ That left the tester's script an oracle share of 0.41. With [confirmed steps](..
 
 **Cost.** See those files.
 
-**Open.** An attacked pilot recovers slowly: one of 11 new runs was 0.3 below version 0 at minute 64, with an alert. `test_pilot_under_attack_is_above_version_0_from_hour_1` is expected to fail.
+**Open.** An attacked pilot recovers slowly: one of 11 new runs was 0.3 below version 0 at minute 64, with an alert. That run, `test_pilot_under_attack_is_above_version_0_from_hour_1`, passes since the fix of [learner-5](learner-5-suspects-released-under-attack.md); the others were not repeated.
+It still loses 1.4 in its first 18 minutes, so `test_pilot_under_attack_is_never_clearly_below_version_0` is expected to fail.
 
 **Test.** `tests/learning/test_device_history.py`. Its run of the new `scenarios/wrong_simulator/ice_store.toml` is a faster rewrite of the tester's task.

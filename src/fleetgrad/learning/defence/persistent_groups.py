@@ -5,7 +5,7 @@ its cluster, and a coalition that moves the policy must persist. Each device has
 follow a power iteration over the rounds: a regression on the other rows' loadings scores its row.
 That can take 30 rounds, so a device's average along the policy's displacement also defines a group.
 
-Invariant: a group loses weight only as far as the other rows oppose it, in this round or in most recent ones,
+Invariant: a group loses weight only as far as the other rows oppose it, or did and never supported it since,
 and no weight exceeds one. A group that the policy can serve separately, or that exceeds the adversary bound,
 keeps its weight.
 """
@@ -15,7 +15,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import expit
 
-from fleetgrad.arrays import FloatArray, IntArray
+from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.learning.defence.covariance import Covariance
 from fleetgrad.learning.defence.device_history import DeviceAverages
 
@@ -37,6 +37,8 @@ _EXTRA_SUPPORT_RANGE = (0.1, 0.2)
 """In cosines with the simulator's direction. Honest groups had up to 0.14, and coalitions 0.21 or more."""
 _SUSPICION_RATE, _MIN_SUSPICION = 1 / 8, 0.5
 """A device is a suspect while it has lost most of its weight, on average over about eight rows."""
+_FLEET_SUPPORT_RANGE = (0.1, 0.2)
+"""In standard deviations of the other rows. Less support is sampling noise, and releases no suspect."""
 
 
 def update_loadings(
@@ -126,7 +128,8 @@ def compute_group_weights(
     """Return the weights of the unit rows `scales[i] * rows[i]`.
 
     The averages include this round, except for the suspicions. Those outlast the extra support, which shrinks
-    with the honest gradient as the policy improves.
+    with the honest gradient as the policy improves. A suspect's suspicion decays only in a round in which
+    the other rows support the suspects, whether or not `_find_groups` still separates them.
     """
     opposed_losses, losses = np.zeros((2, len(rows)), np.float32)
     if np.count_nonzero(scales) < _MIN_ROW_COUNT:
@@ -145,9 +148,19 @@ def compute_group_weights(
         np.maximum(losses, group_losses, out=losses)
     is_suspect = devices.suspicions > _MIN_SUSPICION
     is_suspect[np.argsort(-devices.suspicions, kind="stable")[adversary_bound:]] = False
-    changes = np.where(is_suspect, opposed_losses, losses) - devices.suspicions
+    retention = 1 - _measure_fleet_support(rows, scales, is_suspect)
+    changes = np.where(is_suspect, np.maximum(opposed_losses, retention), losses) - devices.suspicions
     losses[is_suspect] = 1 - _MIN_WEIGHT
     return GroupWeights(1 - opposed_losses, 1 - losses, devices.suspicions + _SUSPICION_RATE * changes)
+
+
+def _measure_fleet_support(rows: FloatArray, scales: FloatArray, is_suspect: BoolArray) -> float:
+    """Return how clearly the other unit rows support the sum of the suspects' unit rows, from 0 to 1."""
+    is_other = ~is_suspect & (scales > 0)
+    if not (is_suspect.any() and is_other.any()):
+        return 0.0
+    products = (rows @ (scales[is_suspect] @ rows[is_suspect]) * scales)[is_other]
+    return float(np.interp(np.median(products) / (products.std() + 1e-9), _FLEET_SUPPORT_RANGE, (0, 1)))
 
 
 def _find_groups(scales: FloatArray, devices: DeviceAverages, adversary_bound: int) -> FloatArray:
