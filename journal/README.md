@@ -490,6 +490,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [learner-4](bugs/learning/learner-4-0.8.0-pilot-overrules-right-simulator.md),
 [learner-5](bugs/learning/learner-5-suspects-released-under-attack.md),
 [learner-6](bugs/learning/learner-6-0.8.0-slow-links-overrule-a-right-simulator.md),
+[learner-7](bugs/learning/learner-7-honest-minority-stays-suspected.md),
 [learning-2](bugs/learning/learning-2-0.8.0-refused-rows-calibrate.md),
 [learning-2](bugs/learning/learning-2-cached-environment-error.md),
 [learning-3](bugs/learning/learning-3-0.8.0-infinite-limit.md),

@@ -62,3 +62,11 @@ def test_honest_fleet_on_slow_links_does_not_overrule_a_right_simulator():
     overrides = ["hours=1", "seed=503", "fleet.online_count=100", "fleet.enrolled_count=100"]
     overrides += ["fleet.link_options.min_delay_seconds=590", "environment.options.is_oracle=true"]
     assert simulate("ice_store", *overrides).mean_diagnostics["simulator_correction"] < 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learner-7: its suspicions do not decay")
+def test_honest_minority_is_not_suspected_for_long():
+    overrides = ["hours=1.25", "seed=6305", "fleet.online_count=100", "fleet.enrolled_count=100"]
+    overrides += ["fleet.attack=none", "environment.options.reversed_share=0.85"]
+    (group,) = (g for g in simulate("reversed_mixer", *overrides).groups if g.group == "direct_acting")
+    assert group.final_return > -2.5

@@ -14,7 +14,9 @@ That left the tester's script an oracle share of 0.41. With [confirmed steps](..
 
 **Cost.** See those files.
 
-**Open.** An attacked pilot recovers slowly: one of 11 new runs was 0.3 below version 0 at minute 64, with an alert. That run, `test_pilot_under_attack_is_above_version_0_from_hour_1`, passes since the fix of [learner-5](learner-5-suspects-released-under-attack.md); the others were not repeated.
+**Open.** An attacked pilot recovers slowly: one of 11 new runs was 0.3 below version 0 at minute 64, with an alert. That run, `test_pilot_under_attack_is_above_version_0_from_hour_1`, now passes, but no fix did that: a model tester found that 074740e8, which does not touch the learner, changed the seeded run. The others were not repeated, and no test now shows a loss that lasts an hour.
+
+That tester also delayed the recovery with a coalition that sends honest rows while its suspicion exceeds 0.35, which it reads from the optimizer state. The oracle share then stayed below 0.8 after hour 1 in 5 of 6 runs, against 1 of 6 under the plain attack. None was below version 0.
 It still loses 1.4 in its first 18 minutes, so `test_pilot_under_attack_is_never_clearly_below_version_0` is expected to fail.
 
 **Test.** `tests/learning/test_device_history.py`. Its run of the new `scenarios/wrong_simulator/ice_store.toml` is a faster rewrite of the tester's task.
