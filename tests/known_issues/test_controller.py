@@ -3,9 +3,7 @@
 import numpy as np
 import pytest
 
-from fleetgrad.agent.actor import Actor
 from tests.agent.returns import create_event_returns, create_returns, measure_policy_share, run_check
-from tests.agent.test_actor import BASIS, create_policy, run_episode
 from tests.agent.test_building_controller import Site
 from tests.agent.test_controller_inputs import create_controller
 from tests.agent.test_controller_state import choose_setpoints
@@ -48,14 +46,3 @@ def test_setback_keeps_its_mode_if_both_copies_of_the_state_are_damaged(tmp_path
     for name in ("control-state", "control-state-copy"):
         (tmp_path / name).write_bytes(b"damaged")
     assert choose_setpoints(create_controller(tmp_path), -5, 1, 12) == expected
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="clients-1 (0.8.0): a batch is only in memory")
-def test_actor_that_restarts_for_each_episode_computes_a_gradient(tmp_path):
-    gradients = []
-    for _ in range(8):
-        actor = Actor(BASIS, episode_count=2)
-        actor.source.state_directory = tmp_path
-        run_episode(actor, create_policy(1), [1.0, 2.0, 3.0])
-        gradients.append(actor.source.provide_gradient(None))
-    assert any(gradient is not None for gradient in gradients)

@@ -7,4 +7,13 @@
 - **Cost:** an episode with few permitted steps is weak evidence.
 - **Test:** `test_harmful_policy_is_refused_although_each_episode_starts_without_permission` in `tests/agent/test_actor_check.py`.
 
-Such a device still computes no gradient, because a batch of episodes exists only in memory.
+## Such a device computed no gradient
+
+- **Cause:** the batch and its gradient were only in memory, and an episode that began without permission did not explore.
+- **Fix:** `Actor` saves the batch after each episode, and a complete batch until its gradient is provided. A new process explores from its first permitted step.
+  The check of the inputs is saved too, because a stuck sensor shows only after two days.
+- **At most once:** a gradient is provided only after the deletion of its saved batch.
+- **Rejected:** saving the batch's weights, so that later episodes explore under them. A device that lost its agent's state could then act on a rolled-back version.
+  A step has its score instead, which a later process propagates through the installed weights. The gradient names the oldest version, so `max_version_lag` bounds that difference too.
+- **Cost:** one more write for each episode, and two for each batch. A restart no longer clears a fault of the inputs.
+- **Tests:** `tests/agent/test_actor_restarts.py`.

@@ -1,38 +1,35 @@
 """Acting on a real building, one step at a time, and turning its episodes into gradients."""
 
 import math
-from typing import NamedTuple
+import secrets
+from dataclasses import replace
+from functools import partial
+from operator import itemgetter
 
 import numpy as np
 
+from fleetgrad.agent.batch import Batch, Step, is_finite
 from fleetgrad.agent.document_directory import DocumentDirectory
 from fleetgrad.agent.input_check import WINDOW_STEP_COUNT, InputCheck
 from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.agent.sources import Gradient, LatestGradient, get_exploring_spec
+from fleetgrad.agent.store import Document
 from fleetgrad.arrays import FloatArray
 from fleetgrad.errors import InputError
-from fleetgrad.estimation.estimator import compute_full_gradient
-from fleetgrad.estimation.trajectories import Trajectories
 from fleetgrad.policy.basis import BlockBasis
-from fleetgrad.policy.heads import SampleArray
-from fleetgrad.policy.network import sample_actions, select_actions
+from fleetgrad.policy.heads import SampleArray, create_head
+from fleetgrad.policy.network import compute_outputs, select_actions
 from fleetgrad.protocol.messages import DeviceActivity, DeviceFault
 
 _MIN_EPISODE_COUNT = 2
 """An episode's baseline comes from the others."""
-_CHECK_FILE_NAME = "return-check"
+_CHECK_FILE_NAME, _BATCH_FILE_NAME, _COMPLETE_BATCH_FILE_NAME = "return-check", "batch", "complete-batch"
 _INCOMPLETE_EPISODE_LIMIT = 8
 """This many consecutive episodes that lack a reward are a fault, because none of them enters a gradient."""
 
 logger = get_logger(__name__)
-
-
-class _Step(NamedTuple):
-    observation: FloatArray
-    sample: SampleArray
-    reward: float = math.nan
 
 
 class Actor:
@@ -43,7 +40,8 @@ class Actor:
     `episode_count` is 0, and while a gradient of that policy waits for a slot, as on an offline controller.
     Nor does it explore under a stable policy, whose gradients would be stale.
     A rollback discards the batch at the next step. A `ReturnCheck` can reserve episodes for the fallback.
-    It is saved in `source.state_directory` after each episode.
+    The checks and the batch are saved in `source.state_directory` after each episode. After a restart, the
+    batch continues under the installed policy from the first permitted step.
     While an `InputCheck` finds a fault, `source.fault` names it and no gradient is computed.
     """
 
@@ -60,8 +58,13 @@ class Actor:
         self._rng = np.random.default_rng()
         self._policy: Policy | None = None
         self._parameters = basis.initial_parameters
-        self._batch: list[list[_Step]] = []
+        self._batch: list[list[Step]] = []
         """The episodes so far, without the fallback's. Empty while the actor does not explore."""
+        self._base_version = 0
+        """The oldest version that explored in `_batch`."""
+        self._saved_batch: Batch | None = None
+        self._awaits_first_permission = False
+        """True from the reading of the saved state until the step at which `_saved_batch` resumes."""
         self._has_batch_fault = False
         self._incomplete_episode_count = 0
         self._check = ReturnCheck()
@@ -81,6 +84,9 @@ class Actor:
             self._documents = DocumentDirectory(self.source.state_directory)
             saved_check = self._documents.read_document(_CHECK_FILE_NAME, ReturnCheck.from_document)
             self._check = saved_check or self._check
+            if self._episode_count:
+                self._documents.read_document(_BATCH_FILE_NAME, self._restore_progress)
+                self._awaits_first_permission = True
         action = self._select_action(policy, observation)
         self._input_check.record_step(np.asarray(observation, np.float64), action)
         return action
@@ -93,6 +99,9 @@ class Actor:
             policy = None
         is_episode_start = not self._rewards
         self._rewards.append(math.nan)
+        if policy and self._documents and self._awaits_first_permission:
+            self._resume_batches(self._documents, policy)
+            is_episode_start = True  # after a boot, the first steps have no lease
         if (
             policy is None
             or policy.is_stable
@@ -104,6 +113,7 @@ class Actor:
             return None
         if not self._batch:
             self._load_policy(policy)
+            self._base_version = policy.version
         if (
             is_episode_start
             and self._episode_count
@@ -114,8 +124,11 @@ class Actor:
         with np.errstate(all="ignore"):
             observations = np.array([observation], np.float32)
             if self._batch:
-                samples, actions = sample_actions(self._spec, self._parameters, observations, self._rng)
-                self._batch[-1].append(_Step(observations[0], samples[0]))
+                head = create_head(self._spec)
+                outputs = compute_outputs(self._spec, self._parameters, observations)
+                samples = head.draw_samples(outputs, self._rng)
+                actions = head.convert_to_actions(samples)
+                self._batch[-1].append(Step(observations[0], head.compute_scores(outputs, samples)[0]))
             else:
                 actions = select_actions(self._spec, self._parameters, observations)
         is_valid = np.isfinite(observations).all() and np.isfinite(actions).all()
@@ -130,7 +143,7 @@ class Actor:
             self._rewards[-1] = float(reward)
             self._input_check.record_reward(reward)
         if self._batch and self._rewards and self._check.allows_policy:
-            self._batch[-1][-1] = self._batch[-1][-1]._replace(reward=reward)
+            self._batch[-1][-1] = self._batch[-1][-1]._replace(reward=float(reward))
 
     def end_episode(self) -> None:
         self._record_return()
@@ -149,13 +162,66 @@ class Actor:
             self._batch = []  # no later check covers all of its steps
         if self._check.is_refused:
             self._batch = []  # the next pair must test the latest version
-        if self._policy is None or len(self._batch) < self._episode_count:
-            return
-        episodes, self._batch = list(filter(_is_finite, self._batch)), []
+        episodes = []
+        if len(self._batch) >= self._episode_count:
+            episodes, self._batch = list(filter(is_finite, self._batch)), []
+        self._save_progress()
         if len(episodes) >= _MIN_EPISODE_COUNT and not fault:
-            spec, trajectories = self._spec, _pad_episodes(episodes)
-            values = compute_full_gradient(spec, self._parameters, trajectories, discount=self._discount)
-            self.source.put_gradient(Gradient(self._policy, values))
+            batch, batch_id = self._create_batch(episodes), secrets.token_hex(8)
+            if self._documents:
+                self._documents.write_document(
+                    _COMPLETE_BATCH_FILE_NAME, batch.to_document() | {"id": batch_id}
+                )
+            self._put_gradient(batch, batch_id)
+
+    def _create_batch(self, episodes: list[list[Step]]) -> Batch:
+        assert self._policy is not None
+        return Batch(
+            episodes, self._base_version, self._policy.server_public_key, self._basis.spec.fingerprint
+        )
+
+    def _put_gradient(self, batch: Batch, batch_id: str) -> None:
+        assert self._policy is not None
+        policy, values = self._policy, batch.compute_gradient(self._spec, self._parameters, self._discount)
+        if batch.base_version < policy.version:
+            policy = replace(policy, version=batch.base_version)
+        self.source.put_gradient(Gradient(policy, values), partial(self._delete_complete_batch, batch_id))
+
+    def _delete_complete_batch(self, batch_id: str) -> bool:
+        """Return False if a restart could compute its gradient again. Any thread may call it."""
+        return self._documents is None or (
+            self._documents.write_document(_COMPLETE_BATCH_FILE_NAME, {})
+            and self._documents.read_document(_COMPLETE_BATCH_FILE_NAME, itemgetter("id")) != batch_id
+        )
+
+    def _save_progress(self) -> None:
+        if self._documents and self._episode_count:
+            batch = self._create_batch(self._batch) if self._batch else self._saved_batch
+            document = {
+                "batch": batch and batch.to_document(),
+                "has_batch_fault": self._has_batch_fault,
+                "incomplete_episode_count": self._incomplete_episode_count,
+                "input_check": self._input_check.to_document(),
+            }
+            self._documents.write_document(_BATCH_FILE_NAME, document)
+
+    def _restore_progress(self, document: Document) -> None:
+        self._input_check = InputCheck.from_document(document["input_check"])
+        self._incomplete_episode_count = int(document["incomplete_episode_count"])
+        self._has_batch_fault = bool(document["has_batch_fault"])
+        if document["batch"] and not self._has_batch_fault:
+            self._saved_batch = Batch.from_document(document["batch"])
+
+    def _resume_batches(self, documents: DocumentDirectory, policy: Policy) -> None:
+        saved, self._saved_batch, self._awaits_first_permission = self._saved_batch, None, False
+        self._load_policy(policy)
+        if saved and not self._batch and saved.is_valid_for(self._basis.spec, policy):
+            self._batch, self._base_version = saved.episodes, saved.base_version
+        complete = documents.read_document(
+            _COMPLETE_BATCH_FILE_NAME, lambda x: (Batch.from_document(x), x["id"])
+        )
+        if complete and complete[0].is_valid_for(self._basis.spec, policy):
+            self._put_gradient(*complete)
 
     def _record_return(self) -> None:
         activities = self._activities - {DeviceActivity.FAULTY}  # missing observations must not end the check
@@ -177,19 +243,3 @@ class Actor:
         if self._policy is None or self._policy.version != policy.version:
             self._policy, self._parameters = policy, self._basis.reconstruct(policy.coefficients)
             self._spec = get_exploring_spec(self._basis.spec, policy)
-
-
-def _is_finite(steps: list[_Step]) -> bool:
-    return all(np.isfinite(column).all() for column in zip(*steps, strict=True))
-
-
-def _pad_episodes(episodes: list[list[_Step]]) -> Trajectories:
-    lengths = np.array([len(steps) for steps in episodes])
-    active = np.arange(lengths.max()) < lengths[:, None]
-    arrays = []
-    for column in zip(*[step for steps in episodes for step in steps], strict=True):
-        values = np.array(column)
-        arrays.append(np.zeros(active.shape + values.shape[1:], values.dtype))
-        arrays[-1][active] = values
-    observations, samples, rewards = arrays
-    return Trajectories(observations, samples, rewards, active)

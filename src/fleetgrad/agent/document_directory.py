@@ -20,6 +20,7 @@ class DocumentDirectory:
     def __init__(self, directory: Path) -> None:
         self._directory = directory
         self.has_failed = False
+        self._lock = threading.Lock()
         self._writer: threading.Thread | None = None
         self._unsaved_documents: dict[str, Document] = {}
 
@@ -34,8 +35,12 @@ class DocumentDirectory:
             self.has_failed = True
         return None
 
-    def write_document(self, name: str, document: Document) -> None:
-        """Wait at most `_WRITE_TIMEOUT_SECONDS`. While a write blocks, keep `document` for a later call."""
+    def write_document(self, name: str, document: Document) -> bool:
+        """Return False if a write exceeds `_WRITE_TIMEOUT_SECONDS`, and keep `document` for a later call."""
+        with self._lock:
+            return self._start_writer(name, document)
+
+    def _start_writer(self, name: str, document: Document) -> bool:
         self._unsaved_documents[name] = document
         if not (self._writer and self._writer.is_alive()):
             documents, self._unsaved_documents = self._unsaved_documents, {}
@@ -47,9 +52,10 @@ class DocumentDirectory:
                 self._write_files(documents)
             if not self._writer.is_alive():
                 self._writer = None
-                return
+                return True
         logger.error("cannot save name=%r yet: a write exceeds %g s", name, _WRITE_TIMEOUT_SECONDS)
         self.has_failed = True
+        return False
 
     def _write_files(self, documents: dict[str, Document]) -> None:
         for name, document in documents.items():

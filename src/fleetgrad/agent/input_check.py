@@ -5,9 +5,11 @@ Its gradients are too noisy to show most of them to the coordinator. See journal
 
 import math
 from collections import deque
+from typing import Self
 
 import numpy as np
 
+from fleetgrad.agent.store import Document
 from fleetgrad.arrays import FloatArray
 from fleetgrad.estimation.building_model.days import HOUR_COUNT
 from fleetgrad.estimation.building_model.observations import (
@@ -78,6 +80,19 @@ class InputCheck:
         """Without the last hour of each episode, whose reward has a credit for stored heat."""
         self._previous: dict[str, float] | None = None
         self._setpoint = self._reward = math.nan
+
+    def to_document(self) -> Document:
+        """Call it between episodes."""
+        return {"invalid_steps": list(self._invalid_steps), "hours": np.array(self._hours, float).tolist()}
+
+    @classmethod
+    def from_document(cls, document: Document) -> Self:
+        check = cls()
+        check._invalid_steps.extend(
+            (bool(sensor), bool(reward)) for sensor, reward in document["invalid_steps"]
+        )
+        check._hours.extend(document["hours"])
+        return check
 
     def record_step(self, observation: FloatArray, action: SampleArray | None) -> None:
         previous, current = self._previous, _decode_building_observation(observation)

@@ -1,6 +1,7 @@
 """Where a controller's gradients come from: a simulated task, or the episodes of a real building."""
 
 from collections import deque
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple, Protocol
@@ -64,20 +65,22 @@ class LatestGradient:
         self.activity, self.fault = DeviceActivity.UNKNOWN, DeviceFault.NONE
         """For `AgentRuntime` to report."""
         self.state_directory: Path | None = None
-        """Where `Actor` saves its check. `AgentRuntime` replaces None by its own directory."""
-        self._gradients: deque[Gradient] = deque(maxlen=1)
+        """Where `Actor` saves its state. `AgentRuntime` replaces None by its own directory."""
+        self._gradients: deque[tuple[Gradient, Callable[[], bool]]] = deque(maxlen=1)
 
-    def put_gradient(self, gradient: Gradient) -> None:
-        self._gradients.append(gradient)
+    def put_gradient(self, gradient: Gradient, delete_copy: Callable[[], bool] = lambda: True) -> None:
+        """`gradient` is provided only if `delete_copy` then returns True, so that no restart repeats it."""
+        self._gradients.append((gradient, delete_copy))
 
     def discard_gradient(self) -> None:
         self._gradients.clear()
 
     def has_gradient(self, version: int) -> bool:
-        return any(gradient.policy.version == version for gradient in self._gradients.copy())
+        return any(gradient.policy.version == version for gradient, _ in self._gradients.copy())
 
     def provide_gradient(self, request: GradientRequest) -> Gradient | None:
         try:
-            return self._gradients.popleft()
+            gradient, delete_copy = self._gradients.popleft()
         except IndexError:
             return None
+        return gradient if delete_copy() else None

@@ -23,7 +23,7 @@ class Trajectories:
 
     observations: FloatArray
     samples: SampleArray
-    """The first result of `sample_actions`: continuous actions before clipping, or action indexes."""
+    """The result of `draw_samples`: continuous actions before clipping, or action indexes."""
     rewards: FloatArray
     active: BoolArray
     """False in the padding after the end of an episode."""

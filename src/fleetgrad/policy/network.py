@@ -85,12 +85,3 @@ def select_actions(
 ) -> FloatArray | IntArray:
     """Return the deployed, deterministic action for each row of `observations`."""
     return create_head(spec).select_actions(compute_outputs(spec, parameters, observations))
-
-
-def sample_actions(
-    spec: PolicySpec, parameters: FloatArray, observations: FloatArray, rng: np.random.Generator
-) -> tuple[FloatArray | IntArray, FloatArray | IntArray]:
-    """Return (samples to record in a trajectory, actions to apply) for each row of `observations`."""
-    head = create_head(spec)
-    samples = head.draw_samples(compute_outputs(spec, parameters, observations), rng)
-    return samples, head.convert_to_actions(samples)
