@@ -179,6 +179,13 @@ def test_status_and_settings_follow_the_specification():
     assert bytes.fromhex(VECTORS["replies"][4]["plaintext"])[9] == 2 | 8 | 16
 
 
+def test_expired_outcome_follows_the_specification():
+    request, reply = (bytes.fromhex(VECTORS[name][-1]["plaintext"]) for name in ("requests", "replies"))
+    assert (request[25] & 64, request[27:31]) == (64, struct.pack("<BBH", 1, 6, 0))
+    assert hash_bytes(request[35:])[:8].hex() == VECTORS["requests"][-1]["submission_digest"]
+    assert reply.endswith(struct.pack("<IBQ", 42, 8, 0))
+
+
 def test_sections_follow_the_specification():
     section_list = struct.pack("<BBH", 1, 1, 12) + bytes(range(0xD0, 0xDC))
     fetch, acknowledgement, poll = (

@@ -243,6 +243,9 @@ def create_message_vectors(keys, agent_id, update, encoded_gradient):
         Request(
             SPEC.fingerprint, 10, COOKIE, 119, Fetch(0), settings_digest=bytes(4), fault=DeviceFault.OTHER
         ),
+        Request(
+            SPEC.fingerprint, 14, COOKIE, 119, submission=submission, has_sections=True, accepts_expired=True
+        ),
     ]
     schedule = Schedule(130, 30_000, 12_345, 8, 60, 120, (133, 137, 151))
     outcomes = (Outcome(40, OutcomeCode.APPLIED, 112), Outcome(41, OutcomeCode.PENDING, 133))
@@ -253,6 +256,7 @@ def create_message_vectors(keys, agent_id, update, encoded_gradient):
         Refusal(RefusalReason.NO_QUORUM, COOKIE, 2500),
         Reply(COOKIE, schedule, part=part, accepts_status=True, settings=settings, may_act=False),
         Reply(COOKIE, schedule, accepts_status=True, needs_settings=True),
+        Reply(COOKIE, schedule, outcomes=(Outcome(42, OutcomeCode.EXPIRED),)),
     ]
     request_vectors, reply_vectors = [], []
     for index, request in enumerate(requests):
@@ -261,7 +265,8 @@ def create_message_vectors(keys, agent_id, update, encoded_gradient):
         request_vectors.append(
             {"fields": asdict(request), "request_nonce": nonce, "plaintext": plaintext, "datagram": datagram}
         )
-    request_vectors[1]["submission_digest"] = submission.compute_digest()
+    for index in (1, 4):
+        request_vectors[index]["submission_digest"] = submission.compute_digest()
     for index, reply in enumerate(replies):
         nonces = {"request_nonce": bytes([0xA0 + index]) * 12, "reply_nonce": bytes([0xB0 + index]) * 12}
         plaintext = encode_reply(reply)

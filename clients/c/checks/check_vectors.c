@@ -130,6 +130,8 @@ static void check_request(const char *vector) {
     fg_request request = {.counter = (uint32_t)get_unsigned(fields, "counter"),
                           .highest_version_seen = get_unsigned(fields, "highest_version_seen"),
                           .waits_for_outcome = *get_member(fields, "waits_for_outcome") == 't',
+                          .has_sections = *get_member(fields, "has_sections") == 't',
+                          .accepts_expired = *get_member(fields, "accepts_expired") == 't',
                           .recovers_sequence = *get_member(fields, "recovers_sequence") == 't'};
     memcpy(request.cookie, get_bytes(fields, "cookie").data, FG_COOKIE_SIZE);
     fg_settings settings;

@@ -29,6 +29,13 @@ typedef struct {
     uint8_t fleet_id[FG_FLEET_ID_SIZE];
 } fleet_record;
 
+/* Release 0.8.0 cannot print FG_OUTCOME_EXPIRED. So the other records store it as FG_OUTCOME_STALE, which that
+ * release gets from the cluster too, and this one has the sequence numbers of those outcomes. */
+typedef struct {
+    record_header header;
+    uint32_t sequences[MAX_HISTORY_COUNT + 1]; /* In the order of get_outcome. 0 for any other outcome. */
+} expired_record;
+
 record_owner get_record_owner(const provisioning *device) {
     record_owner owner = {.format_version = STORE_FORMAT_VERSION, .agent_id = device->keys.agent_id};
     memcpy(owner.fingerprint, device->model.fingerprint, FG_FINGERPRINT_SIZE);
@@ -153,8 +160,46 @@ static bool save_record(const state_store *store, const char *name, void *record
     return is_saved;
 }
 
+/* `index` is at most the history's entry_count. */
+static fg_outcome *get_outcome(const state_store *store, size_t index) {
+    return index ? &store->history->entries[index - 1].outcome : &store->session->outcome;
+}
+
+static void restore_expired_outcomes(const state_store *store, const expired_record *expired) {
+    for (size_t index = 0; index <= store->history->entry_count; index++) {
+        fg_outcome *outcome = get_outcome(store, index);
+        for (size_t other = 0; other <= MAX_HISTORY_COUNT && outcome->code == FG_OUTCOME_STALE; other++)
+            if (expired->sequences[other] && expired->sequences[other] == outcome->sequence)
+                outcome->code = FG_OUTCOME_EXPIRED;
+    }
+}
+
+/* Saves the session or the history. The expired_record is saved first, so no start reads EXPIRED as STALE. */
+static bool save_outcome_record(state_store *store, const char *name, void *record, size_t size) {
+    expired_record expired = {.header.owner = store->session->header.owner};
+    for (size_t index = 0; index <= store->history->entry_count; index++) {
+        fg_outcome *outcome = get_outcome(store, index);
+        if (outcome->code == FG_OUTCOME_EXPIRED) {
+            expired.sequences[index] = outcome->sequence;
+            outcome->code = FG_OUTCOME_STALE;
+        }
+    }
+    uint8_t digest[FG_HASH_SIZE] = {0};
+    bool is_saved = sodium_is_zero((const uint8_t *)expired.sequences, sizeof expired.sequences);
+    if (!is_saved) {
+        compute_checksum(&expired, sizeof expired, digest);
+        is_saved = memcmp(digest, store->expired_checksum, sizeof digest) == 0 ||
+                   save_record(store, "/expired", &expired, sizeof expired);
+    }
+    if (is_saved)
+        memcpy(store->expired_checksum, digest, sizeof digest);
+    is_saved = is_saved && save_record(store, name, record, size);
+    restore_expired_outcomes(store, &expired);
+    return is_saved;
+}
+
 static bool save_session(state_store *store) {
-    return save_record(store, "/session", store->session, sizeof *store->session);
+    return save_outcome_record(store, "/session", store->session, sizeof *store->session);
 }
 
 static bool save_job(state_store *store) {
@@ -166,7 +211,7 @@ static bool save_policy(state_store *store) {
 }
 
 bool save_history(state_store *store) {
-    return save_record(store, "/history", store->history, sizeof *store->history);
+    return save_outcome_record(store, "/history", store->history, sizeof *store->history);
 }
 
 bool save_addresses(state_store *store) {
@@ -260,6 +305,10 @@ bool open_store(state_store *store, const char *directory, const provisioning *d
     store->revocation = load_record(store, "/revocation", sizeof *store->revocation, &owner, false);
     store->revocation->is_revoked |= has_marker(store, REVOCATION_MARKER);
     store->history = load_record(store, "/history", sizeof *store->history, &owner, false);
+    expired_record *expired = load_record(store, "/expired", sizeof *expired, &owner, false);
+    restore_expired_outcomes(store, expired);
+    memcpy(store->expired_checksum, expired->header.checksum, FG_HASH_SIZE);
+    free(expired);
     store->certificate = load_record(store, "/certificate", sizeof *store->certificate, &owner, false);
     store->is_policy_from_old_key = has_marker(store, OLD_KEY_MARKER);
     /* Only a misused key takes the counter this far. With a new key it must start again. */

@@ -88,6 +88,7 @@ typedef struct {
     bool is_policy_from_old_key;     /* As saved. */
     session_record *session;
     history_record *history;
+    uint8_t expired_checksum[FG_HASH_SIZE]; /* Of the saved list of expired outcomes. */
     policy_record *policy;
     size_t policy_size;
 } state_store;
