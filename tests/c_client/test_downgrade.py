@@ -6,8 +6,8 @@ import tarfile
 
 import pytest
 
-from fleetgrad.storage.decision_store import DecisionStore
 from fleetgrad.coordinator.manifest import EXPIRED_DECISION
+from fleetgrad.storage.decision_store import DecisionStore
 from tests.c_client.conftest import SOURCE_DIRECTORY
 from tests.c_client.harness import fetch_policy, roll_back_policy
 
