@@ -13,7 +13,7 @@ from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.deployment.local import LocalCluster
-from fleetgrad.server.supervisor.processes import create_parent_death_hook
+from fleetgrad.parent_death import create_parent_death_hook
 from fleetgrad.storage.archive import Archive
 
 JOB = JobConfig(

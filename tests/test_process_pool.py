@@ -51,3 +51,15 @@ def test_children_exit_with_the_parent():
         "print(pool.submit_call(abs, -7).result(), flush=True); os._exit(0)"
     )
     assert subprocess.run([sys.executable, "-c", code], capture_output=True, timeout=300).stdout == b"7\n"
+
+
+@pytest.mark.parametrize("preparation", ["pass", "pool.submit_call(abs, 0).result()"])
+def test_stopped_children_exit_with_the_parent(preparation):
+    """observed-4. Without a finished call, the child is stopped during its start."""
+    code = (
+        "import os, signal; from fleetgrad.process_pool import ProcessPool; pool = ProcessPool(1, 600); "
+        f"{preparation}; [child] = pool.list_processes(); child.send_signal(signal.SIGSTOP); "
+        "os.waitpid(child.pid, os.WUNTRACED); os._exit(0)"
+    )
+    command = [sys.executable, "-c", code]
+    assert subprocess.run(command, capture_output=True, timeout=60, start_new_session=True).returncode == 0

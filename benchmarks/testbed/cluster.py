@@ -23,9 +23,9 @@ from fleetgrad.coordinator.state import State
 from fleetgrad.deployment.launcher import wait_for_exit
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.errors import FleetgradError
+from fleetgrad.parent_death import create_parent_death_hook
 from fleetgrad.protocol.messages import Reply
 from fleetgrad.server.admin_client import AdminClient
-from fleetgrad.server.supervisor.processes import create_parent_death_hook
 from fleetgrad.simulation.history.checker import check_history
 from fleetgrad.simulation.history.findings import CheckReport
 from fleetgrad.storage.archive import Archive

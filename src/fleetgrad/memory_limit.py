@@ -39,7 +39,7 @@ def continue_in_child_process() -> None:
     """
     if not has_memory_limit():
         return
-    from fleetgrad.server.supervisor.processes import create_parent_death_hook
+    from fleetgrad.parent_death import create_parent_death_hook
 
     bind_to_parent = create_parent_death_hook()
     signals = {signal.SIGINT, signal.SIGTERM, signal.SIGCHLD}

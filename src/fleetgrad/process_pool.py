@@ -1,11 +1,16 @@
 """Child processes for short calls, whose failure cannot block the parent.
 
 Invariant: each child has its own socket pair, and is the only holder of its end. Its exit therefore ends the
-parent's read or write, also within a message, and the parent's exit ends the child. `ProcessPoolExecutor`
-shares one pipe instead, and needs semaphores in /dev/shm and access to the working directory.
+parent's read or write, also within a message. `ProcessPoolExecutor` shares one pipe instead, and needs
+semaphores in /dev/shm and access to the working directory.
+
+The end of the thread that started a child kills it, even if it is stopped or hung. A child that is stopped
+before it has requested that signal is alone in its process group, so the parent's exit orphans that group,
+and the kernel sends it SIGHUP and SIGCONT.
 """
 
 import contextlib
+import os
 import pickle
 import signal
 import socket
@@ -19,6 +24,7 @@ from queue import SimpleQueue
 from typing import Any, TypeVar
 
 from fleetgrad.errors import FleetgradError
+from fleetgrad.parent_death import create_parent_death_hook
 
 Result = TypeVar("Result")
 
@@ -32,14 +38,15 @@ class _Child:
         self._socket, child_socket = socket.socketpair()
         self._socket.settimeout(timeout_seconds)
         with child_socket:
-            command = [sys.executable, "-P", "-m", __name__, str(child_socket.fileno())]
-            self.process = subprocess.Popen(command, pass_fds=[child_socket.fileno()])
+            command = [sys.executable, "-P", "-m", __name__, str(child_socket.fileno()), str(os.getpid())]
+            self.process = subprocess.Popen(command, pass_fds=[child_socket.fileno()], process_group=0)
 
     def send_message(self, message: object) -> None:
         self._socket.sendall(pickle.dumps(message, pickle.HIGHEST_PROTOCOL))
 
-    def call_function(self, function: Callable[[], Result]) -> Result:
+    def call_function(self, function: Callable[[], Result], timeout_seconds: float) -> Result:
         try:
+            self._socket.settimeout(timeout_seconds)
             self.send_message(function)
             with self._socket.makefile("rb") as reader:
                 response: tuple[Result, Exception | None] = pickle.load(reader)
@@ -62,13 +69,15 @@ class ProcessPool:
     """The calling thread starts the children. Close or discard the pool after a `ProcessPoolError`.
 
     Args:
-        timeout_seconds: For sending a call, and for each read of its result.
+        timeout_seconds: For sending a call, and for each read of its result. A change applies to the
+            calls that start later.
         initialize: Each child calls it first.
     """
 
     def __init__(
         self, process_count: int, timeout_seconds: float, initialize: Callable[[], None] | None = None
     ) -> None:
+        self.timeout_seconds = timeout_seconds
         self._children, self._idle_children = list[_Child](), SimpleQueue[_Child]()
         self._threads = ThreadPoolExecutor(process_count)
         try:
@@ -87,7 +96,7 @@ class ProcessPool:
     def _call_function(self, function: Callable[[], Result]) -> Result:
         child = self._idle_children.get()
         try:
-            return child.call_function(function)
+            return child.call_function(function, self.timeout_seconds)
         finally:
             self._idle_children.put(child)
 
@@ -119,6 +128,7 @@ def _serve_calls(connection: socket.socket) -> None:
 
 
 if __name__ == "__main__":
+    create_parent_death_hook(int(sys.argv[2]))()
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     with contextlib.suppress(EOFError, ConnectionError, pickle.UnpicklingError):
         _serve_calls(socket.socket(fileno=int(sys.argv[1])))

@@ -11,7 +11,7 @@ import time
 from obstore.exceptions import BaseError
 from obstore.store import S3Store
 
-from fleetgrad.server.supervisor.processes import create_parent_death_hook
+from fleetgrad.parent_death import create_parent_death_hook
 from fleetgrad.storage.etcd_binary import get_default_etcd_prefix, install_conda_package
 
 BUCKET, REGION, ACCESS_KEY, SECRET_KEY = "fleetgrad", "us-east-1", "test-access-key", "test-secret-key"

@@ -85,3 +85,35 @@ def test_replica_of_etcds_leader_preempts_only_a_distant_leader_of_equal_priorit
 
     asyncio.run(run_test())
     assert standby.leader_name == expected_name
+
+
+@pytest.mark.parametrize("interruption", ["new_election", "leadership", "stalled_archive"])
+def test_standby_replaces_a_distant_leader_only_after_an_uninterrupted_period(monkeypatch, interruption):
+    """observed-2. A commit timeout starts a new election."""
+    clock = SimpleNamespace(now=0.0)
+    monkeypatch.setattr(election, "time", SimpleNamespace(monotonic=lambda: clock.now))
+    member = LaggingMember(3, 0.0)
+
+    def create_standby():
+        standby = election.LearnerElection(SimpleNamespace(name="standby"), get_priority=lambda: 3)
+        standby._get_min_standby_seconds, standby._is_better_located = lambda: 300.0, True
+        return standby
+
+    def run_until(end_time, is_archive_current=True):
+        while clock.now < end_time:
+            clock.now += 1
+            if is_archive_current:
+                standby._archive_current_time = clock.now
+            asyncio.run(standby._run_election_step(member))
+            yield standby.leader_name
+
+    standby = create_standby()
+    assert set(run_until(280)) == {"leader"}
+    if interruption == "new_election":
+        standby = create_standby()
+    elif interruption == "leadership":
+        standby._record_heartbeat(b"standby 1 0 3", 1)
+    else:
+        assert set(run_until(290, is_archive_current=False)) == {"leader"}
+    assert set(run_until(580)) == {"leader"}
+    assert "standby" in run_until(600)

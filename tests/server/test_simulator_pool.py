@@ -1,10 +1,12 @@
 import ctypes
 import os
+import signal
 import subprocess
 import sys
 import time
 
 import psutil
+import pytest
 
 from fleetgrad.learning.prefetch import SimulatorCall
 from fleetgrad.server.learner import simulator_pool
@@ -19,6 +21,20 @@ class ProcessReporter:
         library = ctypes.PyDLL(None)
         library.kill(os.getppid(), 9)
         library.sleep(90)
+
+    def stop_in_child(self, parent_pid):
+        if os.getpid() != parent_pid:
+            os.kill(os.getpid(), signal.SIGSTOP)
+        return os.getpid()
+
+    def hang_in_child(self, parent_pid):
+        while os.getpid() != parent_pid:
+            pass
+        return os.getpid()
+
+    def sleep_and_get_process_id(self, seconds):
+        time.sleep(seconds)
+        return os.getpid()
 
     def clear_episodes(self):
         pass
@@ -62,3 +78,23 @@ def test_children_exit_when_the_learner_is_killed():
     program = f"from {__name__} import *; wait_for_child(pool := create_pool()); os.kill(os.getpid(), 9)"
     # The output ends only when every child has closed the pipe that it inherited.
     assert subprocess.run([sys.executable, "-c", program], capture_output=True, timeout=60).returncode == -9
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("method_name", ["stop_in_child", "hang_in_child"])
+def test_calls_of_a_stopped_or_hung_child_run_locally(method_name):
+    """observed-1. The queued calls outnumber the children."""
+    pool = create_pool()
+    child = wait_for_child(pool)
+    waits = pool.start_calls([SimulatorCall(method_name, (os.getpid(),))] * 5)
+    assert [wait_for_result() for wait_for_result in reversed(waits)] == [os.getpid()] * 5
+    assert wait_for_child(pool) != child
+    assert not child.is_running()
+
+
+def test_timeout_follows_the_longest_local_call(monkeypatch):
+    monkeypatch.setattr(simulator_pool.time, "thread_time", iter([0, 100, *[100] * 100_000]).__next__)
+    pool = create_pool()
+    pool.start_calls(CALLS)[0]()
+    wait_for_child(pool)
+    assert pool.start_calls([SimulatorCall("sleep_and_get_process_id", (3,))])[0]() != os.getpid()

@@ -19,11 +19,12 @@ from fleetgrad.deployment import launcher
 from fleetgrad.deployment.addresses import DEFAULT_BASE_PORT, assign_addresses, reserve_local_ports
 from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.errors import FleetgradError
+from fleetgrad.parent_death import create_parent_death_hook
 from fleetgrad.server.connections import create_etcd_client, create_session
 from fleetgrad.server.learner.election import read_leader_name
 from fleetgrad.server.sockets import LOOPBACK_HOST
 from fleetgrad.server.supervisor.data_directory import prepare_data_directory
-from fleetgrad.server.supervisor.processes import PROCESS_NAME_VARIABLE, create_parent_death_hook
+from fleetgrad.server.supervisor.processes import PROCESS_NAME_VARIABLE
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport, fetch_replica_reports
 from fleetgrad.storage.etcd_binary import find_etcd_binary, get_default_etcd_prefix
 

@@ -17,7 +17,6 @@ from fleetgrad.arrays import count_threads
 from fleetgrad.coordinator.entries import Enrolment, Entry, decode_entry
 from fleetgrad.errors import FleetgradError
 from fleetgrad.process_pool import ProcessPool
-from fleetgrad.server.supervisor.processes import create_parent_death_hook
 from fleetgrad.storage.admin_index import AdminRecord
 from fleetgrad.storage.archive import Archive, open_replica_archive
 from fleetgrad.storage.archive_schema import IN_MEMORY
@@ -33,8 +32,7 @@ _IDLE_SECONDS, _TIMEOUT_SECONDS = 10.0, 20.0
 logger = logging.getLogger(__name__)
 
 
-def _start_child(parent_pid: int, niceness: int) -> None:
-    create_parent_death_hook(parent_pid)()
+def _start_child(niceness: int) -> None:
     os.nice(niceness)
     gc.set_threshold(100_000)
 
@@ -72,7 +70,7 @@ class EnrolmentPool:
         self, convert: Callable[[Archive, Entry], Result], path: Path, records: list[AdminRecord]
     ) -> Iterator[Result]:
         executor = self._executor = self._executor or ProcessPool(
-            self._process_count, _TIMEOUT_SECONDS, partial(_start_child, os.getpid(), self._niceness)
+            self._process_count, _TIMEOUT_SECONDS, partial(_start_child, self._niceness)
         )
         new_futures = (executor.submit_call(_convert_record, convert, path, record) for record in records)
         futures = deque(islice(new_futures, 8 * self._process_count))

@@ -16,9 +16,9 @@ from typing import Literal
 import psutil
 
 from benchmarks.testbed.cluster import LivenessError, Testbed, wait_until
+from fleetgrad.parent_death import create_parent_death_hook
 from fleetgrad.protocol.messages import Refusal, RefusalReason
 from fleetgrad.server.supervisor.markers import MarkerStore
-from fleetgrad.server.supervisor.processes import create_parent_death_hook
 from tests.faults.live.failpoints import STAGES, Failpoints
 from tests.faults.live.sandbox import Sandbox
 

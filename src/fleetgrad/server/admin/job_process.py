@@ -11,7 +11,8 @@ from multiprocessing.connection import Connection, Pipe
 from typing import Self, TypeVar
 
 from fleetgrad.errors import FleetgradError
-from fleetgrad.server.supervisor.processes import build_module_command, create_parent_death_hook
+from fleetgrad.parent_death import create_parent_death_hook
+from fleetgrad.server.supervisor.processes import build_module_command
 
 Result = TypeVar("Result")
 
@@ -33,7 +34,8 @@ class JobProcess:
         with child_connection:
             descriptor = child_connection.fileno()
             command = build_module_command(__name__, str(descriptor), str(os.getpid()))
-            self._process = subprocess.Popen(command, pass_fds=[descriptor])
+            # `process_pool` explains how its own process group ends a stopped child.
+            self._process = subprocess.Popen(command, pass_fds=[descriptor], process_group=0)
         return self
 
     def __exit__(self, *exception: object) -> None:

@@ -14,12 +14,13 @@ from aiohttp import web
 from fleetgrad.coordinator.entries import KeyGeneration, ServerKeys
 from fleetgrad.coordinator.keys import hash_server_key
 from fleetgrad.errors import InputError
+from fleetgrad.parent_death import create_parent_death_hook
 from fleetgrad.server.archiver.client import KEY_READINESS_PATH, SERVER_KEY_PATH, KeyReadiness
 from fleetgrad.server.archiver.service import Archiver
 from fleetgrad.server.connections import create_document_response
 from fleetgrad.server.pacing import wait_for_next_poll
 from fleetgrad.server.server_keys import find_key, get_key_table_path, save_key
-from fleetgrad.server.supervisor.processes import build_module_command, create_parent_death_hook
+from fleetgrad.server.supervisor.processes import build_module_command
 from fleetgrad.server.tls import load_server_private_key
 
 _POLL_SECONDS = 0.2

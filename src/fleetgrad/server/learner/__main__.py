@@ -29,7 +29,7 @@ WITHDRAWAL_SECONDS = 2 * TAKEOVER_SECONDS
 """How long a failed learner stays out of the election, so that another replica takes over."""
 MIN_RELOCATION_ROUND_TRIP_SECONDS = 0.015
 MIN_HEALTHY_ROUND_COUNT = 10
-"""Without a restart or a failure, before a learner replaces a distant leader. One that fails only as the
+"""As a standby without a failure, before a learner replaces a distant leader. One that fails only as the
 leader thus delays at most one round in this many."""
 MAX_RELOCATION_PREPARATION_SHARE = 0.25
 """Of a round. A slower learner may not have prepared the step, and must first start its processes."""
@@ -77,8 +77,6 @@ async def serve_learner(config: ReplicaConfig) -> None:
             return 0
         return sum(mirror.is_reachable.get(url, False) for url in list_gateway_urls())
 
-    first_round_index = follower.state.round_index
-
     def may_relocate_from(leader_name: str) -> bool:
         peers = config.apply_membership(follower.state.membership).peers
         urls = [
@@ -89,7 +87,7 @@ async def serve_learner(config: ReplicaConfig) -> None:
         round_trip_seconds -= mirror.get_round_trip_seconds(
             config.format_local_url(config.address.gateway_ports[0])
         )
-        round_count = follower.state.round_index - max(first_round_index, worker.failed_round_index)
+        round_count = follower.state.round_index - worker.failed_round_index
         return (
             round_trip_seconds >= MIN_RELOCATION_ROUND_TRIP_SECONDS
             and round_count >= MIN_HEALTHY_ROUND_COUNT
@@ -100,7 +98,11 @@ async def serve_learner(config: ReplicaConfig) -> None:
 
     def create_election() -> LearnerElection:
         return LearnerElection(
-            config, lambda index: follower.state.head_index >= index, get_priority, may_relocate_from
+            config,
+            lambda index: follower.state.head_index >= index,
+            get_priority,
+            may_relocate_from,
+            lambda: MIN_HEALTHY_ROUND_COUNT * get_round_wall_seconds(follower.state),
         )
 
     async with (

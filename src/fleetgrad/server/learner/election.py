@@ -73,7 +73,9 @@ class LearnerElection:
         has_entry: Returns whether the caller has read the entry at an index.
         get_priority: Returns how well the caller can close rounds.
         may_relocate_from: Returns whether the replica of that name is distant, and the caller fit to replace
-            it. All three are called in the election's thread.
+            it.
+        get_min_standby_seconds: Returns how long this replica must have been eligible, without leading,
+            before it replaces a distant leader. All four are called in the election's thread.
     """
 
     def __init__(
@@ -82,7 +84,10 @@ class LearnerElection:
         has_entry: Callable[[int], bool] = lambda index: True,
         get_priority: Callable[[], int] = lambda: 0,
         may_relocate_from: Callable[[str], bool] = lambda name: False,
+        get_min_standby_seconds: Callable[[], float] = lambda: 0.0,
     ) -> None:
+        self._get_min_standby_seconds = get_min_standby_seconds
+        self._standby_start_time = time.monotonic()
         self._may_relocate_from = may_relocate_from
         self._is_better_located = False
         self._config = config
@@ -177,11 +182,14 @@ class LearnerElection:
     async def _run_election_step(self, etcd: EtcdClient) -> None:
         archive_delay_seconds = time.monotonic() - self._archive_current_time
         is_eligible = archive_delay_seconds < extend_if_starved(MAX_ARCHIVE_DELAY_SECONDS)
+        if not is_eligible or self.leader_name == self._config.name:
+            self._standby_start_time = time.monotonic()
         if not (is_eligible and self.leader_name == self._config.name):
             response = await etcd.read_local(build_get(_LEADER_KEY))
             self._record_heartbeat(response.get_value(0), response.header.raft_term)
             self._is_leader_suspected = is_eligible and time.monotonic() >= self._suspicion_time
-            rank = self._get_priority(), self._is_better_located
+            is_stable = time.monotonic() - self._standby_start_time >= self._get_min_standby_seconds()
+            rank = self._get_priority(), self._is_better_located and is_stable
             if is_eligible and rank > (_decode_priority(self._heartbeat), False):
                 self._preemption_time = min(self._preemption_time, time.monotonic() + PREEMPTION_SECONDS)
             else:

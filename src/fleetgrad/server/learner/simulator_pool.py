@@ -1,7 +1,12 @@
-"""Child processes that run the learner's simulator. Its many short NumPy calls do not scale in threads."""
+"""Child processes that run the learner's simulator. Its many short NumPy calls do not scale in threads.
+
+Invariant: a stopped or hung child delays a step by one timeout, which follows the cost of a call in this
+process. All unfinished calls then run here.
+"""
 
 import logging
 import os
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor, wait
 from functools import cache, partial
@@ -11,9 +16,10 @@ from fleetgrad.arrays import count_threads
 from fleetgrad.learning.prefetch import SimulatorCall
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.process_pool import ProcessPool, ProcessPoolError
-from fleetgrad.server.supervisor.processes import create_parent_death_hook
 
-_TIMEOUT_SECONDS = 600.0
+_START_TIMEOUT_SECONDS = 600.0
+_TIMEOUT_MARGIN_SECONDS, _TIMEOUT_FACTOR = 2.0, 3
+"""A child's timeout is the margin, plus the factor times the CPU time of the longest call in this process."""
 
 logger = logging.getLogger(__name__)
 _child_simulator: Simulator
@@ -30,6 +36,7 @@ class SimulatorPool:
         self._spawner = ThreadPoolExecutor(1)
         """The children end with its thread."""
         self._executor: Future[ProcessPool] | None = None
+        self._max_call_seconds = 0.0
 
     def start_calls(self, calls: list[SimulatorCall]) -> list[Callable[[], Any]]:
         if self.is_enabled and self._process_count > 1:
@@ -37,25 +44,22 @@ class SimulatorPool:
             try:
                 if self._executor.done():
                     pool = self._executor.result()
+                    pool.timeout_seconds = _TIMEOUT_MARGIN_SECONDS + _TIMEOUT_FACTOR * self._max_call_seconds
+                    wait_for_result = partial(self._wait_for_result, self._executor)
                     return [
-                        partial(
-                            self._wait_for_result,
-                            self._executor,
-                            call,
-                            pool.submit_call(_compute_result, call),
-                        )
+                        cache(partial(wait_for_result, call, pool.submit_call(_compute_result, call)))
                         for call in calls
                     ]
             except ProcessPoolError as error:
                 self._discard_pool(self._executor, error)
-        return [cache(partial(call.compute_result, self._simulator)) for call in calls]
+        return [cache(partial(self._compute_local_result, call)) for call in calls]
 
     def clear_episodes(self) -> None:
         self._simulator.clear_episodes()
 
     def _start_processes(self) -> ProcessPool:
-        initialize = partial(_start_child, self._create_simulator, os.getpid())
-        pool = ProcessPool(self._process_count, _TIMEOUT_SECONDS, initialize)
+        initialize = partial(_start_child, self._create_simulator)
+        pool = ProcessPool(self._process_count, _START_TIMEOUT_SECONDS, initialize)
         wait([pool.submit_call(os.getpid) for _ in range(self._process_count)])
         return pool
 
@@ -64,7 +68,8 @@ class SimulatorPool:
             logger.warning("restarting the simulator's processes: %s", error)
             self._executor = None
             if not executor.exception():
-                executor.result().close()
+                # In the other thread, because a child that hangs in the kernel cannot be reaped.
+                self._spawner.submit(executor.result().close)
 
     def _wait_for_result(
         self, executor: Future[ProcessPool], call: SimulatorCall, future: Future[object]
@@ -73,12 +78,17 @@ class SimulatorPool:
             return future.result()
         except ProcessPoolError as error:
             self._discard_pool(executor, error)
-        return call.compute_result(self._simulator)
+        return self._compute_local_result(call)
+
+    def _compute_local_result(self, call: SimulatorCall) -> object:
+        start_seconds = time.thread_time()
+        result = call.compute_result(self._simulator)
+        self._max_call_seconds = max(self._max_call_seconds, time.thread_time() - start_seconds)
+        return result
 
 
-def _start_child(create_simulator: Callable[[], Simulator], parent_pid: int) -> None:
+def _start_child(create_simulator: Callable[[], Simulator]) -> None:
     global _child_simulator
-    create_parent_death_hook(parent_pid)()
     _child_simulator = create_simulator()
 
 

@@ -12,10 +12,10 @@ from msgspec.structs import replace
 
 from fleetgrad.config.replica import ReplicaConfig
 from fleetgrad.errors import FleetgradError
+from fleetgrad.parent_death import create_parent_death_hook
 from fleetgrad.server.connections import create_etcd_client
 from fleetgrad.server.sockets import LOOPBACK_HOST, bind_socket
 from fleetgrad.server.supervisor.etcd_command import build_etcd_command, build_etcd_environment
-from fleetgrad.server.supervisor.processes import create_parent_death_hook
 from fleetgrad.server.supervisor.reconciler import format_peer_url
 from fleetgrad.server.supervisor.reports import EtcdRole, ReplicaReport
 from fleetgrad.storage.etcd_binary import SUPPORTED_MINOR_VERSIONS, read_minor_version

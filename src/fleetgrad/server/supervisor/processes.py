@@ -1,24 +1,21 @@
 """Child processes that cannot outlive their parent."""
 
 import asyncio
-import ctypes
 import logging
-import os
-import signal
 import subprocess
 import sys
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
+from fleetgrad.parent_death import create_parent_death_hook
 from fleetgrad.server.heartbeat import DESCRIPTOR_VARIABLE, HANG_TIMEOUT_SECONDS, HeartbeatMonitor
 from fleetgrad.server.supervisor.reports import ProcessReport
 from fleetgrad.server.worker_channels import CHANNELS_VARIABLE, Channels, encode_channels
 
 PROCESS_NAME_VARIABLE = "FLEETGRAD_PROCESS"
 
-_PR_SET_PDEATHSIG = 1
 _STOP_TIMEOUT_SECONDS = 2.0
 _MIN_START_INTERVAL_SECONDS = 1.0
 _STABLE_SECONDS = 15.0
@@ -32,22 +29,6 @@ logger = logging.getLogger(__name__)
 def build_module_command(module_name: str, *arguments: str) -> list[str]:
     """Without `-P`, files in the working directory would replace the standard library's modules."""
     return [sys.executable, "-P", "-m", "fleetgrad.server", module_name, *arguments]
-
-
-def create_parent_death_hook(parent_pid: int | None = None) -> Callable[[], None]:
-    """Return a function that has Linux send SIGKILL to its caller when the thread that started it ends.
-
-    Without `parent_pid`, this process is the parent, and the function is a `preexec_fn`.
-    """
-    prctl = ctypes.CDLL(None).prctl
-    parent_pid = parent_pid or os.getpid()
-
-    def bind_to_parent() -> None:
-        prctl(_PR_SET_PDEATHSIG, signal.SIGKILL)
-        if os.getppid() != parent_pid:  # The parent died before prctl took effect.
-            os._exit(1)
-
-    return bind_to_parent
 
 
 class ChildProcess:
