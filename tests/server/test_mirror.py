@@ -1,6 +1,7 @@
 import asyncio
 
 import aiohttp
+import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer as LocalServer
 from hypothesis import given
@@ -13,6 +14,8 @@ from fleetgrad.server.learner import mirror
 from tests.coordinator.harness import SERVER_PRIVATE_KEY
 from tests.server.harness import await_condition, run_in_background
 from tests.server.test_gateway_service import Worker
+from tests.server.test_outdated_gateway import copy_submission
+from tests.storage.logs import commit_round
 
 
 def has_odd_index(agent_indexes):
@@ -67,3 +70,26 @@ def test_mirror_of_large_rounds_follows_a_gateway_and_transfers_each_submission_
     asyncio.run(run_test())
     assert [candidate.sequence for candidate in transferred] == [1, 2]
     assert copy.list_candidates(state, pulled=transferred[:1]) == transferred[1:]
+
+
+@pytest.mark.parametrize("is_polled_after_rotation", [False, True])
+@pytest.mark.parametrize("has_next_block", [False, True])
+def test_submission_of_a_failed_replica_outlasts_a_rotation_of_the_block(
+    tmp_path, has_next_block, is_polled_after_rotation
+):
+    """record-4 (0.8.0). The worker is gone before the rotation."""
+    worker = Worker(tmp_path / "archive.sqlite")
+    coordinator = worker.coordinator
+    for _ in range(coordinator.state.config.rotation_versions - 1):
+        commit_round(coordinator)
+    copy = mirror.PendingMirror(coordinator.archive, SERVER_PRIVATE_KEY)
+    submission = worker.client.create_submission()
+    submission.gradients[1] = worker.client.create_submission(-1.0).gradients[1]
+    next_gradient = submission.gradients[1] if has_next_block else submission.gradients.pop(1)
+    assert submission.gradients[0] != next_gradient
+    asyncio.run(copy_submission(worker, submission, copy))
+    assert [c.gradient for c in copy.list_candidates(coordinator.state)] == [submission.gradients[0]]
+    commit_round(coordinator)
+    if is_polled_after_rotation:
+        copy.add_candidates(1, [])
+    assert [c.gradient for c in copy.list_candidates(coordinator.state)] == [next_gradient] * has_next_block

@@ -34,6 +34,8 @@ class Candidate(msgspec.Struct, frozen=True, array_like=True, gc=False):
     has_outdated_settings: bool = False
     is_invitation: bool = False
     """True if this is no submission, but says that the agent was told of its sampled slot."""
+    next_gradient: bytes = b""
+    """For a learner's mirror: the encoded gradient of the block after the next rotation, if it has one."""
 
     @property
     def refusal_code(self) -> OutcomeCode:
@@ -134,7 +136,11 @@ class PendingSubmissions:
                 self.remove(agent_index, sequence)
 
     def list_new_candidates(
-        self, block_index: int, has_slots: Callable[[IntArray], BoolArray], cursor: str
+        self,
+        block_index: int,
+        has_slots: Callable[[IntArray], BoolArray],
+        cursor: str,
+        next_block_index: int | None = None,
     ) -> tuple[list[Candidate], str]:
         """Return what arrived since the call that returned `cursor`, and the next cursor.
 
@@ -142,13 +148,15 @@ class PendingSubmissions:
         """
         prefix = f"{self._instance_id}:{block_index}:"
         first_arrival = int(cursor.removeprefix(prefix)) if cursor.startswith(prefix) else 0
-        return self.list_candidates(block_index, has_slots, first_arrival), f"{prefix}{self.arrival_count}"
+        candidates = self.list_candidates(block_index, has_slots, first_arrival, next_block_index)
+        return candidates, f"{prefix}{self.arrival_count}"
 
     def list_candidates(
         self,
         block_index: int,
         has_slots: Callable[[IntArray], BoolArray] | None = None,
         first_arrival: int = 0,
+        next_block_index: int | None = None,
     ) -> list[Candidate]:
         """Return submissions from `first_arrival` on, of all agents or those that `has_slots` selects."""
         arrivals = takewhile(lambda item: item[1] >= first_arrival, reversed(self._last_arrivals.items()))
@@ -166,6 +174,8 @@ class PendingSubmissions:
                 public_key,
                 is_quarantined,
                 not is_quarantined and b"" in submission.gradients.values(),
+                False,
+                b"" if next_block_index is None else submission.gradients.get(next_block_index, b""),
             )
             for agent_index in agent_indexes.tolist()
             for sequence, (digest, submission, arrival, is_quarantined, public_key) in self._queues[

@@ -22,6 +22,8 @@ class CandidateQuery(msgspec.Struct, frozen=True):
     """Without a span: the `CURSOR_HEADER` of an earlier response, whose submissions may be left out."""
     key_index: int | None = None
     """The learner's `State.key_index`. A worker with another server key refuses. Release 0.8.0 has none."""
+    next_block_index: int | None = None
+    """Without a span: the block of `Candidate.next_gradient`. A worker of release 0.8.0 ignores it."""
 
 
 class GatewayStatus(msgspec.Struct, frozen=True):

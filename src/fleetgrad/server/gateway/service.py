@@ -307,7 +307,10 @@ class GatewayService:
             )
         if query.span is None:
             candidates, cursor = self._gateway.pending.list_new_candidates(
-                query.block_index, self._gateway.scheduler.expects_submissions, query.cursor
+                query.block_index,
+                self._gateway.scheduler.expects_submissions,
+                query.cursor,
+                query.next_block_index,
             )
             response = create_document_response(candidates)
             response.headers[CURSOR_HEADER] = cursor

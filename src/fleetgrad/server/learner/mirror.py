@@ -1,7 +1,8 @@
 """Every learner's copy of the pending submissions, so that a replica's loss costs its agents no slot.
 
 Invariant: up to `_MAX_ROUND_SIZE`, the copy has each submission with a sampled slot that a gateway held at
-its last poll, until a round decides it or the active block changes. A poll transfers only the new arrivals
+its last poll, until a round decides it or the active block changes to one that the copy lacks. It has the
+blocks that were active and next at that poll. A poll transfers only the new arrivals
 (journal/decisions/pending-mirror.md, journal/decisions/incremental-mirror.md).
 """
 
@@ -11,6 +12,7 @@ from collections.abc import Iterable
 from itertools import compress
 
 import aiohttp
+from msgspec.structs import replace
 
 from fleetgrad.coordinator.keys import open_secrets
 from fleetgrad.coordinator.pending import Candidate, get_agent_indexes
@@ -38,6 +40,10 @@ def estimate_round_size(state: State) -> float:
     return min(slot_count, get_sample_size(state.config)) if state.log_format > 1 else slot_count
 
 
+def _get_next_block(state: State, block_index: int) -> int:
+    return (block_index + 1) % state.spec.block_count
+
+
 class PendingMirror:
     def __init__(self, archive: Archive, server_private_key: bytes) -> None:
         self._archive = archive
@@ -62,11 +68,22 @@ class PendingMirror:
         if len(samples) >= _MIN_RESPONSE_COUNT:  # the first one includes a TLS handshake
             self._round_trip_seconds[url] = min(samples)
 
+    def _select_active_block(self, state: State) -> dict[tuple[int, int], Candidate]:
+        """Return the copies with the gradients of `state.active_block`."""
+        if state.active_block == self._block_index:
+            return self._candidates
+        if state.active_block != _get_next_block(state, self._block_index):
+            return {}
+        return {
+            key: replace(candidate, gradient=candidate.next_gradient, next_gradient=b"")
+            for key, candidate in self._candidates.items()
+            if candidate.next_gradient
+        }
+
     def add_candidates(self, block_index: int, candidates: list[Candidate]) -> None:
         """Keep `candidates` until they are decided, even if their gateway restarts without them."""
         state = self._archive.state
-        if state.active_block != self._block_index:
-            self._candidates, self._block_index = {}, state.active_block
+        self._candidates, self._block_index = self._select_active_block(state), state.active_block
         if block_index == self._block_index:
             self._candidates.update({(c.agent_index, c.sequence): c for c in candidates})
         if state.head_index != self._pruned_index:
@@ -81,10 +98,11 @@ class PendingMirror:
 
     def list_candidates(self, state: State, pulled: Iterable[Candidate] = ()) -> list[Candidate]:
         """Return those with a slot in the open span, except `pulled`. `compute_round` drops decided keys."""
-        if (state.active_block, state.key_index) != (self._block_index, self._key_index):
+        if state.key_index != self._key_index:
             return []
         pulled_keys = {(candidate.agent_index, candidate.sequence) for candidate in pulled}
-        candidates = [candidate for key, candidate in self._candidates.items() if key not in pulled_keys]
+        copies = self._select_active_block(state)
+        candidates = [candidate for key, candidate in copies.items() if key not in pulled_keys]
         has_slots = self._slots.has_slots(get_agent_indexes(candidates), state.slot_span)
         return list(compress(candidates, has_slots.tolist()))
 
@@ -97,7 +115,13 @@ class PendingMirror:
             start_time = time.monotonic()
             if estimate_round_size(state) <= max_round_size:
                 try:
-                    query = CandidateQuery(None, state.active_block, cursor=cursor, key_index=self._key_index)
+                    query = CandidateQuery(
+                        None,
+                        state.active_block,
+                        cursor=cursor,
+                        key_index=self._key_index,
+                        next_block_index=_get_next_block(state, state.active_block),
+                    )
                     candidates, cursor = await fetch_candidates(session, url, query)
                     response_seconds = 0.0 if cursor else time.monotonic() - start_time
                     self.is_reachable[url] = True
