@@ -1,11 +1,38 @@
-# observed-1 to observed-5: open observations of child processes, leaders and forks
+# observed-1 to observed-5: child processes, leaders and forks
 
-Found by model testers, shortly before the release of 0.9.0. No fix was attempted, and none was reproduced again for this record.
+Found by model testers, shortly before the release of 0.9.0. They left no scripts. Each test below failed without its fix.
+
+## observed-1: a paused simulator child stopped training for 30 s
+
+**Cause.** Since 1d13ec07, the step waited for the child, whose own timeout was 600 s.
+
+**Fix.** A child's timeout is 2 s plus three times the CPU time of the longest call in the learner's own process. All unfinished calls then run in that process, and new children start.
+A timeout that was too short corrects itself, because the repeated call is measured. Wall time was rejected: one pause of the learner would have raised the timeout for good.
+
+**Cost.** Children that are over three times as slow as their parent are restarted. A job whose single calls take over 7 s can still reach the step's timeout.
+
+**Test.** `test_calls_of_a_stopped_or_hung_child_run_locally` in `tests/server/test_simulator_pool.py`.
+
+## observed-2: the central learner took over again after 8 s instead of 10 rounds
+
+**Cause.** Only a failed preparation or step, or a new process, restarted the count. A commit timeout or a stalled archiver did not.
+
+**Fix.** The election itself measures for how long it has been an eligible standby. Any loss of the leadership or of eligibility restarts that period, whatever its cause.
+
+**Test.** `test_standby_replaces_a_distant_leader_only_after_an_uninterrupted_period` in `tests/server/test_preemption.py`.
+
+## observed-4: paused pool children outlived a supervisor's stop
+
+**Cause.** Each user of the pool had to request the parent-death signal, and the bulk load did not. A child that was paused during its start had not requested it either.
+
+**Fix.** The pool requests the signal for every child. Each child is also alone in a process group, which the parent's exit orphans, so that the kernel ends a stopped one.
+A `preexec_fn` was rejected: it needs a full `fork` of a large process with threads.
+
+**Test.** `test_stopped_children_exit_with_the_parent` in `tests/test_process_pool.py`.
+
+## Open
 
 | ID | Observation | Cause | Why it has no test |
 |---|---|---|---|
-| observed-1 | A paused simulator child stops training until the step's timeout of 30 s. It is new since 1d13ec07 | The step waits for the child, whose own timeout is 600 s | It needs a live learner with simulator children, for over 30 s |
-| observed-2 | After a commit timeout or a stalled archiver, the central learner can take over again after 8 s instead of 10 rounds | Only a failed preparation or step, or a new process, restarts the count in `may_relocate_from`. Otherwise only `PREEMPTION_SECONDS` applies | It comes from reading the code, and no run has shown it |
 | observed-3 | With bulk writers on two replicas, a round took 4.2 s | Not profiled | The duration depends on the hardware |
-| observed-4 | Paused pool children outlive a supervisor's stop | Probably that a child exits when it reads the end of its socket, which a paused one cannot do | It needs a live replica with a process pool, and no such test was written |
 | observed-5 | If the last object of a moved repository is damaged, `--fork` on that old URL omits the intact successor, with a warning. Restore from the new URL instead | The old repository's last object holds the new URL | A test is possible, but none was written |
