@@ -1,6 +1,6 @@
 # stop-9: after a restore or a rejoin, `--wait` cannot succeed while one device is offline
 
-Open. Found by a model tester, in 3 of 3 restores and 1 of 1 rejoins that lost the records of the leases. It is a regression: release 0.8.0 exits with 0 after the restore.
+Found by a model tester, in 3 of 3 restores and 1 of 1 rejoins that lost the records of the leases. It is a regression: release 0.8.0 exits with 0 after the restore.
 
 **How it showed.** After a takeover, 20 agents acknowledged the stop, and one device stayed offline. `rollout show --wait` and `rollout set 0 --wait` exited with 1: "0 of 0 online devices have stopped; 1 offline devices may still act".
 docs/rollout.md says that such a device is shown but not awaited. The failure lasts until every offline device has reported or been revoked. No device is missing from `unstopped_count`.
@@ -8,6 +8,20 @@ docs/rollout.md says that such a device is shown but not awaited. The failure la
 **Cause.** `count_devices` in server/devices/stop_progress.py counts a device as stopped only if a grant to it is recorded. A device whose lease is only presumed is pending, and is in no count once it has acknowledged.
 With no stopped device, `is_share_stopped` in cli/stop_wait.py concludes that all of the command's devices were offline, which has been a failure since 4e3e0d4f.
 
-**Fix.** None was attempted: it was found too late to test a change to the condition for success. The tester suggests counting a command's own device as stopped if its lease was presumed and it has acknowledged the stop.
+**Fix.** A presumed lease now counts like a recorded one: against the command until the device acknowledges, and for it afterwards.
+That alone, which the tester suggested, would be a wrong answer. The reports are lost too, so the first device to return would be "1 of 1 online devices".
+A presumed device without a report therefore counts as possibly online (`unreported_count`), until the devices have had the time for three polls.
 
-**Test.** tests/known_issues/test_presumed_lease_wait.py. The cases `restore` and `rejoin` are strict expected failures, with the message above. The control passes.
+| That time begins | Result |
+|---|---|
+| At the restore's entry, or the table's creation | If the address changes 10 minutes later, the first device is a success |
+| At the table's first report | The same, if one device in a laboratory reaches the cluster at once |
+| When the devices of the last manifests have returned | After hours of outage, other devices are online, and no wait succeeds |
+| **When the table has reports of over half as many devices as were active before the restore** | Chosen. After a rejoin, that is the first report. Until then, the devices count as silent once 10 minutes have passed |
+
+`rollout set 0 --wait` after a restore stops nobody, since the restore has set every share to 0. Like any repeated stop, it failed whenever one device was offline.
+It now succeeds if no online device is left, and the last stop has the same labels and has itself succeeded. So it never succeeds where that stop's wait would fail, or by other devices' acknowledgements (limits-2).
+
+**Cost.** After a restore with over 5% of the devices offline, a wait takes at least 10 minutes. It can be early if over half of the active devices reach the cluster and the others never do, as with any device that is offline from before a command.
+
+**Test.** tests/server/devices/test_presumed_lease_wait.py

@@ -1,6 +1,7 @@
 """`--wait`: showing a stop's acknowledgements until a share of the online devices has stopped.
 
 Invariant: success rests only on acknowledgements of the command's own devices, never on their silence.
+A command that only repeats the last stop has that stop's devices, and also awaits every online one.
 """
 
 import math
@@ -11,6 +12,7 @@ import typer
 from msgspec.structs import replace
 from typer.core import TyperCommand
 
+from fleetgrad.config.labels import fold_labels
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.admin.api import SummarizeRollout
 from fleetgrad.server.admin.documents import RolloutSummary, StopProgress
@@ -60,6 +62,8 @@ def _format_progress(stop: StopProgress, summary: RolloutSummary) -> str:
         texts.append(f"the ramp has yet to reach {stop.scheduled_count:,}")
     if stop.offline_unstopped_count:
         texts.append(f"{stop.offline_unstopped_count:,} offline devices may still act")
+    if stop.unreported_count:
+        texts.append(f"{stop.unreported_count:,} of them may be online, because their reports are lost")
     if stop.silent_count:
         texts.append(f"{stop.silent_count:,} devices went offline without an acknowledgement")
     if stop.resumed_count:
@@ -73,6 +77,7 @@ def is_share_stopped(stop: StopProgress, share: float) -> bool:
     """It must hold for the devices that are online, and for all that have been since the command."""
     stopped_count = stop.stopped_count + stop.offline_stopped_count
     total_count = stop.expected_count + stop.offline_stopped_count + stop.silent_count + stop.resumed_count
+    total_count += stop.unreported_count
     return stop.stopped_count >= round(share * stop.expected_count, 6) and stopped_count >= round(
         share * (total_count or stop.offline_unstopped_count), 6
     )
@@ -86,6 +91,21 @@ def _read_summary(client: AdminClient, request: SummarizeRollout) -> RolloutSumm
         if summary.stop and summary.stop.entry_index not in (request.stop_index, request.last_stop_index):
             summary.stop = replace(summary.stop, stopped_count=0)
         return summary
+
+
+def _is_repeated_stop_complete(client: AdminClient, stop: StopProgress, share: float) -> bool:
+    """Return whether `stop` awaits only offline devices, and repeats the last stop, which reached `share`."""
+    if (
+        stop.labels is None
+        or stop.expected_count + stop.silent_count + stop.resumed_count + stop.unreported_count
+    ):
+        return False
+    last_stop = _read_summary(client, SummarizeRollout()).stop
+    if last_stop is None or last_stop.entry_index >= stop.entry_index:
+        return False
+    labels = {} if last_stop.is_restore else last_stop.labels
+    has_same_labels = labels is not None and fold_labels(labels) == fold_labels(stop.labels)
+    return has_same_labels and is_share_stopped(last_stop, share)
 
 
 def wait_for_stop(
@@ -104,26 +124,28 @@ def wait_for_stop(
     deadline = math.inf if timeout_seconds is None else start_time + timeout_seconds
     request = SummarizeRollout(stop_index=entry_index, stop_labels=labels, last_stop_index=last_entry_index)
     while True:
-        request_time, stop = time.monotonic(), None
+        request_time, is_complete, is_stalled = time.monotonic(), False, False
         try:
             summary = _read_summary(client, request)
             stop = summary.stop or StopProgress(0, 0.0)
             if not request.stop_index:
                 request = SummarizeRollout(None, stop.entry_index, stop.labels, stop.last_entry_index)
             text = _format_progress(stop, summary)
+            is_complete = is_share_stopped(stop, share) or _is_repeated_stop_complete(client, stop, share)
+            is_stalled = stop.stopped_count == stop.expected_count and not stop.unreported_count
         except UnavailableError as error:
             text = f"the counts are unavailable: {error}"
         now = time.monotonic()
         if text != printed_text or now >= print_time + _MAX_SILENCE_SECONDS:
             typer.echo(f"{now - start_time:4.0f} s  {text}", err=True)
             print_time, printed_text = now, text
-        if stop and is_share_stopped(stop, share):
+        if is_complete:
             return summary
         if now >= deadline:
             raise FleetgradError(
                 f"the stop stays committed, but after timeout_seconds={timeout_seconds:g}, {text}"
             )
-        if stop and timeout_seconds is None and stop.stopped_count == stop.expected_count:
+        if is_stalled and timeout_seconds is None:
             raise FleetgradError(
                 f"the stop stays committed, but no online device is left to wait for: {text}"
             )

@@ -232,6 +232,9 @@ class StopProgress(msgspec.Struct):
     labels: dict[str, str] | None = None
     last_entry_index: int = 0
     """With `entry_index`, they identify a `rollout set`."""
+    unreported_count: int = 0
+    """Those of `offline_unstopped_count` that may be online, because their reports may be lost."""
+    is_restore: bool = False
 
     @property
     def expected_count(self) -> int:

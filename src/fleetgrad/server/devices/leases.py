@@ -38,6 +38,8 @@ class TableView(NamedTuple):
     unix_time: float = 0.0
     last_grant_indexes: Mapping[int, int] = {}
     """By the index of a recent stop: its `find_last_grant_index` when the table applied it."""
+    contact_start_time: float | None = 0.0
+    """From when the devices have reached this table, or None. Reports from before then may be lost."""
 
 
 class DeviceStates(NamedTuple):
@@ -59,7 +61,7 @@ class DeviceStates(NamedTuple):
         return self.is_permitted & ~self.is_in_rollout
 
 
-def _overlap_gaps(gaps: list[Gap], first_indexes: Column, end_indexes: Column) -> BoolArray:
+def overlap_gaps(gaps: list[Gap], first_indexes: Column, end_indexes: Column) -> BoolArray:
     """Return whether each [`first_indexes`, `end_indexes`) has an index in one of `gaps`."""
     overlaps, min_index = np.zeros(len(end_indexes), bool), int(first_indexes.min(initial=2**32 - 1))
     for gap in gaps:
@@ -116,7 +118,7 @@ def classify_devices(view: TableView, rows: Rows) -> DeviceStates:
 
     def has_unrecorded_grant(end_index: int) -> BoolArray:
         gaps = [Gap(gap.first_index, min(gap.end_index, end_index)) for gap in view.gaps]
-        return _overlap_gaps(gaps, *periods[0]) | _overlap_gaps(gaps, *periods[1])
+        return overlap_gaps(gaps, *periods[0]) | overlap_gaps(gaps, *periods[1])
 
     # The lost cluster may have had other shares, and may have granted leases after the restore.
     # Its reports are lost too, so any firmware may lack a lease. A revocation retires such a device.

@@ -149,6 +149,9 @@ class LogSummary(msgspec.Struct):
     """By ID, in the order of the slots: the command of each ramp that ran at the last command."""
     changes: list[tuple[int, int]] = []
     """(version, index): a device that has seen the version has been answered from at least the index."""
+    active_count: int = 0
+    restored_active_count: int = 0
+    """`Round.active_count` of the last round, and of the last one before `restore_index`."""
 
     def get_expired_leases(self) -> ExpiredLeases:
         has_expired = self.elapsed_seconds >= self.restore_expiry_seconds
@@ -250,6 +253,7 @@ class Permissions:
         match body:
             case Round():
                 log.record_round(entry.index, body.elapsed_seconds)
+                log.active_count = body.active_count
             case Genesis():
                 is_stop = self._set_rollout(body.rollout, entry.index, entry.index)
             case _ if isinstance(body, RolloutEntry) and body.is_ramp_step:
@@ -284,6 +288,7 @@ class Permissions:
             log.stop_unix_time = command.unix_time
         if entry.is_restore:
             log.restore_index, log.restored_count = entry.index, log.device_count
+            log.restored_active_count = log.active_count
             log.may_lack_enrolments = self._may_lack_enrolments() or not (
                 isinstance(body, Restore) and body.kind == RestoreKind.TAKEOVER
             )

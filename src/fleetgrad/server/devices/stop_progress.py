@@ -6,6 +6,8 @@ its labels that had yet to acknowledge an earlier stop. A revocation awaits ever
 Invariant: each of these devices that may hold a lease counts against the command, whatever other commands do
 and however long it is silent. Only an own device counts for it, by an acknowledgement that ended a lease.
 A device that may be one of them, but is not known to be, counts only against it.
+A presumed lease counts like a recorded one, in both directions. A device whose report may be lost counts as
+online until it has had the time for three polls.
 """
 
 import numpy as np
@@ -14,8 +16,9 @@ from fleetgrad.arrays import BoolArray
 from fleetgrad.coordinator.stops import FIRST_POLL_RELEASE
 from fleetgrad.server.devices.columns import Columns, map_chunks
 from fleetgrad.server.devices.commands import StopSelection
+from fleetgrad.server.devices.coverage import Gap
 from fleetgrad.server.devices.labels import match_labels
-from fleetgrad.server.devices.leases import DeviceStates, TableView
+from fleetgrad.server.devices.leases import DeviceStates, TableView, overlap_gaps
 from fleetgrad.server.devices.permissions import Permissions
 from fleetgrad.storage.archive import Archive
 
@@ -83,6 +86,31 @@ def _select_devices(
     return is_own, is_own | (has_labels & may_be_awaited)
 
 
+def _has_presumed_lease(view: TableView, rows: slice, command_index: int) -> BoolArray:
+    """Return whether the command may have ended a lease whose record is missing."""
+    log, columns = view.permissions.log, view.permissions.columns
+    if command_index == log.restore_index:
+        return np.asarray(
+            (np.arange(rows.start, rows.stop) <= log.restored_count)
+            & (columns["revocation_index"][rows] - 1 >= log.restore_index)  # 0 wraps around
+        )
+    start_indexes, end_indexes = columns["start_index"][rows], columns["stop_index"][rows]
+    if command_index == log.rollback_index:  # of the devices that were in the rollout then
+        is_in_rollout = (start_indexes > end_indexes) | (end_indexes > command_index)
+        end_indexes = np.uint32(command_index) * is_in_rollout
+    gaps = [Gap(max(gap.first_index, log.expiry.expired_index), gap.end_index) for gap in view.gaps]
+    return overlap_gaps(gaps, start_indexes, end_indexes)
+
+
+def _is_awaiting_reports(view: TableView) -> bool:
+    """Return whether a device that is online can still lack a report in the table."""
+    start_time = view.creation_time if view.contact_start_time is None else view.contact_start_time
+    outage_start_time, outage_end_time = view.permissions.log.outage_times
+    if outage_start_time < start_time + view.unix_time - view.min_polling_time:
+        start_time = max(start_time, outage_end_time)
+    return start_time > view.min_polling_time
+
+
 def count_devices(
     view: TableView, rows: slice, states: DeviceStates, selection: StopSelection, unix_time: float
 ) -> dict[str, int]:
@@ -110,20 +138,28 @@ def count_devices(
 
     grant_indexes, acknowledged_indexes = records["grant_index"][rows], records["acknowledged_index"][rows]
     stop_indexes = columns["stop_index"][rows]
-    is_stopped = (
-        is_own
-        & ~states.is_in_rollout
-        & (stop_indexes >= selection.entry_index)
-        & (grant_indexes >= np.minimum(columns["previous_stop_index"][rows], records["released_index"][rows]))
-        & (acknowledged_indexes >= stop_indexes)
-    )
     if selection.entry_index == log.rollback_index:
-        is_stopped = (
-            (~records["inverted_first_grant_index"][rows] < log.rollback_index)
-            & (grant_indexes >= stop_indexes)
-            & (acknowledged_indexes >= log.rollback_index)
+        has_acknowledged = acknowledged_indexes >= log.rollback_index
+        has_grant = (~records["inverted_first_grant_index"][rows] < log.rollback_index) & (
+            grant_indexes >= stop_indexes
         )
-    is_stopped &= (grant_indexes >= max(log.expiry.expired_index, 1)) & ~is_pending
+    else:
+        has_acknowledged = (
+            is_own
+            & ~states.is_in_rollout
+            & (stop_indexes >= selection.entry_index)
+            & (acknowledged_indexes >= stop_indexes)
+        )
+        has_grant = grant_indexes >= np.minimum(
+            columns["previous_stop_index"][rows], records["released_index"][rows]
+        )
+    has_grant &= grant_indexes >= max(log.expiry.expired_index, 1)
+    had_lease = has_grant | _has_presumed_lease(view, rows, selection.entry_index)
+    is_stopped = has_acknowledged & had_lease & ~is_pending
+
+    is_unreported = (is_pending | is_scheduled) & states.is_presumed & ~has_report
+    if not (is_awaiting_reports := _is_awaiting_reports(view)) and view.contact_start_time is None:
+        was_online |= is_unreported  # the devices cannot reach the cluster
     groups = {
         "stopped_count": is_stopped & is_online,
         "online_unstopped_count": is_pending & is_online,
@@ -131,6 +167,7 @@ def count_devices(
         "scheduled_count": is_scheduled & is_online,
         "offline_stopped_count": is_stopped & ~is_online,
         "silent_count": (is_pending | is_scheduled) & was_online & ~is_online,
+        "unreported_count": is_unreported & is_awaiting_reports,
         "resumed_count": is_in_rollout & ~is_leaving & states.is_permitted,
     }
     return {name: int(np.count_nonzero(group)) for name, group in groups.items()}

@@ -91,6 +91,7 @@ class _Checkpoint(msgspec.Struct):
     change_numbers: dict[str, int]
     peer_cursors: dict[str, PageCursor]
     last_grant_indexes: dict[int, int] = {}
+    contact_start_time: float | None = None
 
 
 def _log_checkpoint_failure(future: Future[None]) -> None:
@@ -122,6 +123,8 @@ class DeviceTable:
         """Also held for the entries of `_DEVICE_BODY_TYPES`."""
         self._is_applying_entry = self._has_partial_devices = False
         self._creation_time = time.time()
+        self._contact_start_time: float | None = None
+        """See `TableView`."""
         self._coverage: Coverage = {}
         self._ring_cursors: dict[int, dict[int, RunCursor]] = {}
         self._expired_leases = ExpiredLeases()
@@ -156,6 +159,7 @@ class DeviceTable:
             self.records, self._creation_time = records, checkpoint.creation_time
             self._coverage, self._ring_cursors = checkpoint.coverage, checkpoint.ring_cursors
             self._last_grant_indexes = checkpoint.last_grant_indexes
+            self._contact_start_time = checkpoint.contact_start_time
             self._earlier_numbers = dict(list(checkpoint.change_numbers.items())[-_MAX_EARLIER_ID_COUNT:])
             self._passes = {name: (None, cursor) for name, cursor in checkpoint.peer_cursors.items()}
         else:
@@ -184,6 +188,7 @@ class DeviceTable:
             self._earlier_numbers | {self._table_id: self.records.change_number},
             {name: replace(cursor, first_row=0) for name, (_, cursor) in self._passes.items()},
             self._last_grant_indexes,
+            self._contact_start_time,
         )
         groups = {"permissions": self.permissions.columns, "records": self.records.columns}
         self._checkpoint_time, self._replay_seconds = time.monotonic(), 0.0
@@ -237,6 +242,14 @@ class DeviceTable:
                 contact_time = time.monotonic()
             entry_time = time.monotonic()
         self.permissions.log.apply_expired_leases(self._expired_leases)
+        self._update_contact_start_time()
+
+    def _update_contact_start_time(self) -> None:
+        """A few devices can reach a restored cluster long before the others, which need a changed address."""
+        if self._contact_start_time is None:
+            report_count = np.count_nonzero(self.records.columns["report_index"])
+            if report_count > self.permissions.log.restored_active_count // 2:
+                self._contact_start_time = time.time()
 
     def _apply_entry(self, archive: Archive, entry: Entry) -> None:
         is_command = isinstance(entry.body, RolloutEntry) and not entry.body.is_ramp_step
@@ -252,6 +265,8 @@ class DeviceTable:
             self._record_released_stops()
         if is_command or isinstance(entry.body, Rollback):
             self._record_last_grant(entry.index)
+        if entry.is_restore:
+            self._contact_start_time = None
 
     def _record_last_grant(self, entry_index: int) -> None:
         """After a rollback and during a ramp, later leases overwrite those from before the stop."""
@@ -401,4 +416,5 @@ class DeviceTable:
                 time.time() - max(_POLLING_SECONDS / time_scale, _MIN_POLLING_SECONDS),
                 time.time(),
                 self._last_grant_indexes,
+                self._contact_start_time,
             )

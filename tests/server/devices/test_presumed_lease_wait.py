@@ -1,0 +1,129 @@
+"""stop-9: `--wait` for devices whose leases are presumed, because their records were lost."""
+
+import random
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from fleetgrad.coordinator.rounds import compute_round
+from fleetgrad.errors import FleetgradError
+from tests.server.devices.test_stop_wait import Fleet, pass_rounds
+
+FAULTS = ["restore", "rejoin", "rejoin and rollback"]
+
+
+def create_stopped_fleet(directory, monkeypatch, fault, online_indexes):
+    """All 24 devices have a lease. The last round counts those of `online_indexes` as active."""
+    fleet = Fleet(directory, monkeypatch)
+    pass_rounds(fleet, online_indexes)
+    body = compute_round(fleet.coordinator.archive, fleet.coordinator.learner, []).body
+    fleet.coordinator.commit(replace(body, active_count=len(online_indexes)))
+    if "rejoin" in fault:  # no table retains the grants
+        for replica in (fleet.serving, fleet.counting):
+            replica.replace_disk({}, is_rejoin=True)
+    if fault == "restore":
+        fleet.restore_cluster()
+    elif "rollback" in fault:
+        fleet.commit_commands("rollback")
+    else:
+        fleet.set_share(0.0)
+    return fleet
+
+
+@pytest.mark.parametrize("fault", ["none", "restore", "rejoin"])
+def test_wait_succeeds_once_every_online_device_has_acknowledged(tmp_path, monkeypatch, fault):
+    fleet = create_stopped_fleet(tmp_path, monkeypatch, fault, range(23))
+    fleet.poll_devices(range(23))
+    assert fleet.summarize_rollout().unstopped_count == 1
+    assert fleet.wait_for_stop().stopped_count == 23
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_first_acknowledgement_after_lost_reports_is_no_success(tmp_path, monkeypatch, fault):
+    fleet = create_stopped_fleet(tmp_path, monkeypatch, fault, range(4))
+    fleet.poll_devices([0])
+    with pytest.raises(FleetgradError, match=r"1 of 1 online .* 23 of them may be online"):
+        fleet.wait_for_stop()
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_wait_without_a_timeout_succeeds_with_an_offline_majority(tmp_path, monkeypatch, fault):
+    fleet = create_stopped_fleet(tmp_path, monkeypatch, fault, range(4))
+    monkeypatch.setattr(time, "sleep", lambda _: pass_rounds(fleet, range(4)))
+    stop = fleet.wait_for_stop(timeout_seconds=None)
+    assert (stop.stopped_count, stop.offline_unstopped_count) == (4, 20)
+    fleet.counting.table.save_checkpoint()
+    fleet.counting.open_table()
+    assert fleet.wait_for_stop().stopped_count == 4
+
+
+@pytest.mark.parametrize(("fault", "early_indexes"), [("restore", [0]), *((f, []) for f in FAULTS)])
+def test_fleet_that_cannot_reach_the_cluster_is_no_success(tmp_path, monkeypatch, fault, early_indexes):
+    fleet = create_stopped_fleet(tmp_path, monkeypatch, fault, range(8))
+    pass_rounds(fleet, early_indexes)
+    with pytest.raises(FleetgradError, match=r"2[34] devices went offline"):
+        fleet.wait_for_stop(timeout_seconds=None)
+    fleet.poll_devices(range(5))
+    fleet.poll_devices(range(5))
+    with pytest.raises(FleetgradError, match="19 of them may be online"):
+        fleet.wait_for_stop()
+    pass_rounds(fleet, range(8))
+    assert fleet.wait_for_stop().stopped_count == 8
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+def test_outage_does_not_count_as_time_for_polls(tmp_path, monkeypatch, fault):
+    fleet = create_stopped_fleet(tmp_path, monkeypatch, fault, range(4))
+    fleet.pass_time(40)
+    fleet.poll_devices(range(3))
+    fleet.poll_devices(range(3))
+    fleet.coordinator.now += 3600
+    fleet.pass_time(40)
+    fleet.poll_devices(range(3))
+    with pytest.raises(FleetgradError, match="21 of them may be online"):
+        fleet.wait_for_stop()
+
+
+@pytest.mark.parametrize("seed", range(5))
+@pytest.mark.parametrize("fault", FAULTS)
+def test_wait_succeeds_only_after_the_online_devices_have_stopped(tmp_path, monkeypatch, fault, seed):
+    """Each online device polls every 200 s, once the cluster is reachable."""
+    rng = random.Random(seed)
+    online_indexes = rng.sample(range(24), rng.randint(2, 12))
+    fleet, first_step = create_stopped_fleet(tmp_path, monkeypatch, fault, online_indexes), rng.randrange(20)
+    phases, stopped_indexes = {index: rng.randrange(4) for index in online_indexes}, set()
+    for step in range(first_step + 17):
+        indexes = [i for i in online_indexes if step >= first_step and phases[i] == step % 4]
+        fleet.coordinator.now += 20
+        fleet.poll_devices(indexes)
+        fleet.pass_time(50)
+        stopped_indexes.update(indexes)
+        if stopped_indexes != set(online_indexes):
+            with pytest.raises(FleetgradError):
+                fleet.wait_for_stop()
+    assert fleet.wait_for_stop().stopped_count == len(online_indexes)
+
+
+@pytest.mark.parametrize("fault", ["none", "restore", "rejoin"])
+def test_repeated_stop_awaits_the_first_one_and_every_online_device(tmp_path, monkeypatch, fault):
+    fleet = create_stopped_fleet(tmp_path, monkeypatch, fault, range(23))
+    index = fleet.set_share(0.0)
+    fleet.poll_devices(range(22))
+    fleet.fetch_policy(22)
+    with pytest.raises(FleetgradError, match="0 of 1 online devices"):
+        fleet.wait_for_stop(index, {})
+    pass_rounds(fleet, range(23))
+    assert fleet.wait_for_stop(index, {}).offline_unstopped_count == 1
+
+
+def test_repeated_stop_does_not_succeed_by_silence_or_by_other_devices(tmp_path, monkeypatch):
+    fleet = Fleet(tmp_path, monkeypatch)
+    fleet.set_share(0.0, labels=(labels := {"group": "south"}))
+    pass_rounds(fleet, range(21))
+    with pytest.raises(FleetgradError, match="3 offline devices may still act"):
+        fleet.wait_for_stop(fleet.set_share(0.0, labels=labels), labels)
+    fleet.set_share(0.0, labels={"group": "north"})
+    fleet.poll_devices(range(21))
+    with pytest.raises(FleetgradError, match="3 offline devices may still act"):
+        fleet.wait_for_stop(fleet.set_share(0.0, labels=labels), labels)
