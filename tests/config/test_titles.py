@@ -1,4 +1,4 @@
-"""A title or footer that names no other zone changes neither the values nor the acceptance."""
+"""A title or footer never changes a value. It can only refuse a file whose zone or unit it puts in doubt."""
 
 from pathlib import Path
 
@@ -33,7 +33,12 @@ def assert_text_has_no_effect(files, title, footer):
     def surround(table):
         return "\n".join([*title, table, *footer])
 
-    assert files.read_prices(surround(TARIFF.format(0.1, 0.4)))[15:17, 0].tolist() == [0.1, 0.4]
+    tariff = TARIFF.format(0.1, 0.4)
+    if "mwh" in surround("").lower():
+        with pytest.raises(InputError, match=r"MWh.*set price_unit"):
+            files.read_prices(surround(tariff))
+        tariff = tariff.replace("price", "price (EUR/kWh)")
+    assert files.read_prices(surround(tariff))[15:17, 0].tolist() == [0.1, 0.4]
     assert files.read_event_hours(surround(EVENTS)) == [16]
     assert files.read_floor_areas(surround(NAMEPLATES)) == [150]
     tables = [surround(METERS.format("kwh").replace("\na,", f"\n{name},")) for name in ("m1", "m2")]
@@ -60,6 +65,47 @@ def test_known_titles_and_footers_have_no_effect(tmp_path, first_index):
 @given(st.lists(LINES, max_size=6), st.lists(LINES, max_size=6))
 def test_generated_titles_and_footers_have_no_effect(tmp_path, title, footer):
     assert_text_has_no_effect(InputFiles(tmp_path), title, footer)
+
+
+@pytest.mark.parametrize("template", ["Prices in $/MWh\n{}", "{}\nAll prices in EUR per mwh"])
+@pytest.mark.parametrize("header", ["price", "price (EUR)"])
+def test_low_prices_beside_a_text_with_mwh_need_their_unit(tmp_path, template, header):
+    """skew-4."""
+    files, text = InputFiles(tmp_path), template.format(TARIFF.format(0.5, 1.5).replace("price", header))
+    with pytest.raises(InputError, match=r"title or footer names MWh.*set price_unit"):
+        files.read_prices(text)
+    assert files.read_prices(text, "EUR/MWh")[15:17, 0] == pytest.approx([0.0005, 0.0015])
+    assert files.read_prices(text, "EUR/kWh")[15:17, 0].tolist() == [0.5, 1.5]
+
+
+def join_meter_tables(titles, header="value"):
+    table = METERS.format(header)
+    return "\n".join(f"{title}\n" + table.replace("\na,", f"\nm{i},") for i, title in enumerate(titles))
+
+
+@pytest.mark.parametrize(
+    "titles",
+    [
+        ("Unit,kWh", "Unit,Wh"),
+        ("Unit,kWh", "Unit,kWh", "Unit,kW"),
+        ("Readings of meter 17 (kWh)", "Readings of meter 204 (MWh)"),
+        ("Name,Smith\nUOM: Wh", "Name,Jones\nUOM: KWH"),
+    ],
+)
+def test_joined_meter_tables_whose_titles_have_different_units_are_refused(tmp_path, titles):
+    """preamble-6."""
+    files = InputFiles(tmp_path)
+    with pytest.raises(InputError, match="titles of the joined tables name different units"):
+        files.read_meters(join_meter_tables(titles), unit="kWh")
+    assert files.read_meters(join_meter_tables(titles, "kwh")).energy_kwh.tolist() == [[1, 2]] * len(titles)
+
+
+@pytest.mark.parametrize(
+    "titles", [("Unit,kWh", "Unit,KWH"), ("Unit,kWh\nPeak,3 kW", "Unit,kWh\nTotal,3 MWh")]
+)
+def test_joined_meter_tables_with_one_unit_get_the_option(tmp_path, titles):
+    readings = InputFiles(tmp_path).read_meters(join_meter_tables(titles), unit="kWh")
+    assert readings.energy_kwh.tolist() == [[1, 2]] * 2
 
 
 def test_timestamp_in_a_footer_names_no_zone_of_the_rows(tmp_path):

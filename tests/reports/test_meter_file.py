@@ -98,6 +98,21 @@ GREEN_BUTTON_TITLE = (
     '\ufeffName,Example\nAddress,"1 Main St, Denver"\nAccount Number,{}\nService,Service 1\n\n'
     "TYPE,DATE,START TIME,END TIME,IMPORT (kWh),EXPORT (kWh),COST,NOTES\n"
 )
+
+
+@pytest.mark.parametrize("is_sorted", [False, True])
+def test_only_an_account_with_several_services_has_a_meter_for_each(read_text, is_sorted):
+    """user-13 (0.8.0)."""
+    exports = [
+        GREEN_BUTTON_TITLE.format(account).replace("Service 1", service)
+        + f"Electric usage,7/2/26,16:00,16:29,{energy},0,$0.10\n"
+        for account, service, energy in (("01", "Service 1", 1), ("01", "Service 2", 2), ("02", "77", 3))
+    ]
+    readings = read_text("".join(exports if is_sorted else reversed(exports)))
+    assert readings.names == ["01/Service 1", "01/Service 2", "02"]
+    assert readings.energy_kwh.tolist() == [[1], [2], [3]]
+
+
 UTILITY_EXPORTS = {
     "green_button": GREEN_BUTTON_TITLE.format("01")
     + "Electric usage,7/2/26,16:00,16:29,0.75,0.25,$0.10\n"

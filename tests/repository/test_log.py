@@ -80,6 +80,7 @@ def test_store_without_conditional_writes_is_refused():
 def test_damaged_or_missing_object_is_named(key):
     objects = create_filled_repository()[0].store.objects
     data = objects.pop(key)
+    del objects["first-fence"]  # it replaces a damaged object 0
     flipped = [data[:i] + bytes([data[i] ^ 16]) + data[i + 1 :] for i in range(0, len(data), 7)]
     other_object = objects[format_key(2 if key == format_key(1) else 1)]
     for changed in [None, b"", data[:10], data[:35], data[:-1], data + b"0", other_object, *flipped]:

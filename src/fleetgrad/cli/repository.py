@@ -101,6 +101,7 @@ def verify_repository(
 
     repository, skip_index = open_repository(open_store(url), read_recovery_key(recovery_key_path)), 0
     is_restorable, successor_url = False, ""
+    repository.read_original_object(0)
     for head in repository.iterate_objects():
         skip_index = head.head_index if head.is_skip else skip_index
         for link in _iterate_links(head.entries):
@@ -111,5 +112,5 @@ def verify_repository(
     result |= {"epoch": head.epoch, "snapshot_count": verify_snapshots(repository)}
     has_whole_history = verify_pruned_history(repository, skip_index, head.head_index) and is_restorable
     result |= {"is_restorable": is_restorable, "has_whole_history": has_whole_history}
-    forks = [record.repository for record in read_fork_records(repository.store)]
+    forks = [record.repository for record in read_fork_records(repository.store, accepts_damage=False)]
     print_result({"url": repository.url, **result, "replaced_by": successor_url, "forks": forks}, as_json)

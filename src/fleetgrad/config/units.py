@@ -5,6 +5,7 @@
 
 Invariant: a unit comes only from an option, the column's header or a unit column. A word outside the grammar
 refuses the file, unless the option is set. Only an option may have a factor, as in `0.1 kWh`.
+A title or footer can only refuse a unit that the table does not state.
 """
 
 import logging
@@ -166,6 +167,26 @@ def _parse_hours(word: str) -> float | None:
     return int(match[1] or 1) * _HOURS[match[2]] if match else None
 
 
+def _refuse_different_title_units(table: Table) -> None:
+    """One option cannot be right if a later table repeats a line of the first title with another unit."""
+
+    def find_units(text: str) -> dict[tuple[str, ...], set[str]]:
+        units_by_line = dict[tuple[str, ...], set[str]]()
+        for line in text.lower().splitlines():
+            words = re.findall(r"[^\W\d_]+", line)
+            if units := {word for word in words if re.fullmatch(_ENERGY, word)}:
+                units_by_line.setdefault(tuple(w for w in words if w not in units), set()).update(units)
+        return units_by_line
+
+    first_units = find_units(table.title)
+    for words, units in find_units(table.footer).items():
+        if other_units := units - first_units.get(words, units):
+            raise InputError(
+                f"{table.path}: the titles of the joined tables name different units, "
+                f"{min(first_units[words])} and {min(other_units)}; join only files with equal units"
+            )
+
+
 def read_unit_factors(
     table: Table, columns: list[str], option: tuple[str, str], interval_hours: float | None = None
 ) -> tuple[FloatArray, bool]:
@@ -188,12 +209,16 @@ def read_unit_factors(
                 unit.add_words(_split_words(text))
     is_mixed = len({math.prod(unit.factors.values()) for unit in units.values() if unit.factors}) > 1
     has_one_text = len({str(texts).casefold() for texts in units if any(texts)}) <= 1
+    if interval_hours and not any("energy" in unit.factors for unit in units.values()):
+        _refuse_different_title_units(table)
     factors, is_assumed = {}, False
     for texts, unit in units.items():
         stated = given.factors | unit.factors if is_mixed else unit.factors | given.factors
         problem = "" if value and has_one_text else unit.problem
         if "energy" not in stated and (interval_hours or any("energy" in u.factors for u in units.values())):
             problem = problem or "no energy unit, such as kWh or MWh, is stated"
+        if "energy" not in stated and "mwh" in f"{table.title}{table.footer}".lower():
+            problem = problem or "a title or footer names MWh, but the table states no energy unit"
         if problem:
             advice = f"set {key} to a unit such as {example}"
             advice += "" if has_one_text else ", and keep the rows of one unit with `select`"

@@ -30,15 +30,29 @@ def write_fork_record(store: Store, fork: Fork, new_url: str) -> None:
     store.create_object(f"{_FORK_PREFIX}/{fork.version}", msgspec.json.encode(record))
 
 
-def read_fork_records(store: Store) -> list[ForkRecord]:
+def _read_fork_record(store: Store, name: str) -> ForkRecord:
+    key = f"{_FORK_PREFIX}/{name}"
+    try:
+        record = msgspec.json.decode(store.read_object(key) or b"", type=ForkRecord)
+        if record.version != int(name):
+            raise ValueError(f"it has version={record.version}")
+    except ValueError as error:
+        raise DamagedRepositoryError(store.url, key, f"is damaged: {error}") from error
+    return record
+
+
+def read_fork_records(store: Store, accepts_damage: bool = True) -> list[ForkRecord]:
+    """The name of a damaged record still proves its fork, and gives its version."""
     records = []
     for name in filter(str.isdecimal, store.list_names(_FORK_PREFIX)):
-        key = f"{_FORK_PREFIX}/{name}"
         try:
-            record = msgspec.json.decode(store.read_object(key) or b"", type=ForkRecord)
-            if record.version != int(name):
-                raise ValueError(f"it has version={record.version}")
-        except ValueError as error:
-            raise DamagedRepositoryError(store.url, key, f"is damaged: {error}") from error
-        records.append(record)
+            records.append(_read_fork_record(store, name))
+        except DamagedRepositoryError:
+            if not accepts_damage:
+                raise
+            url = (
+                f"unknown ({store.url}/{_FORK_PREFIX}/{name} is damaged, so it is also unknown whether "
+                "that fork replaced the server key)"
+            )
+            records.append(ForkRecord(int(name), url, replaces_server_key=False))
     return records

@@ -39,7 +39,9 @@ _MIN_PREFETCH_COUNT, _MAX_PREFETCH_COUNT, _PREFETCH_BYTES = 16, 64, 2 << 20
 """The object of a round is small, so the store's latency limits the rate of reading an old log."""
 _MAX_DAMAGED_COUNT = 16
 _ABSENT_KEY = f"{LOG_PREFIX}/absent"
-_PREDECESSOR_KEY = "predecessor"
+_PREDECESSOR_KEY, _SUCCESSOR_KEY = "predecessor", "successor"
+_FIRST_FENCE_KEY = "first-fence"
+"""A copy of object 0, which has the only server key until a takeover. Release 0.8.0 wrote none."""
 
 
 def _read_descriptor(store: Store) -> Descriptor:
@@ -125,10 +127,20 @@ class Repository:
         except ValueError as error:
             raise DamagedRepositoryError(self.url, key, f"is damaged: {error}") from error
 
-    def read_object(self, sequence: int) -> LogObject:
+    def read_original_object(self, sequence: int) -> LogObject:
         if (log_object := self.read_optional_object(sequence)) is None:
             raise DamagedRepositoryError(self.url, format_key(sequence), "is missing")
         return log_object
+
+    def read_object(self, sequence: int) -> LogObject:
+        """A damaged object 0 is read from its copy."""
+        try:
+            return self.read_original_object(sequence)
+        except DamagedRepositoryError:
+            if sequence == 0:
+                with contextlib.suppress(DamagedRepositoryError):
+                    return msgspec.msgpack.decode(self.read_blob(_FIRST_FENCE_KEY), type=LogObject)
+            raise
 
     def compute_blob_name(self, data: bytes) -> str:
         return keys.hash_content(data, self._data_key)
@@ -153,9 +165,19 @@ class Repository:
 
     def read_predecessor(self) -> RepositoryLink | None:
         """Return None for a cluster's first repository, and for one that release 0.8.0 created."""
-        if not self.store.has_object(_PREDECESSOR_KEY):
+        return self._read_link(_PREDECESSOR_KEY)
+
+    def write_successor(self, link: RepositoryLink) -> None:
+        """Repeat the link of the entry that closed this repository, in case its object gets damaged."""
+        self.create_blob(_SUCCESSOR_KEY, msgspec.msgpack.encode(link))
+
+    def read_successor(self) -> RepositoryLink | None:
+        return self._read_link(_SUCCESSOR_KEY)
+
+    def _read_link(self, key: str) -> RepositoryLink | None:
+        if not self.store.has_object(key):
             return None
-        return msgspec.msgpack.decode(self.read_blob(_PREDECESSOR_KEY), type=RepositoryLink)
+        return msgspec.msgpack.decode(self.read_blob(key), type=RepositoryLink)
 
     def _find_head_sequence(self) -> int:
         self.check_descriptor()
@@ -331,7 +353,8 @@ def create_repository(
             "its log with `fleetgrad backup restore`"
         )
     repository.check_conditional_writes()
-    repository.append_object(create_first_fence(epoch, repository.seal_secrets(secrets), deployment))
+    fence = repository.append_object(create_first_fence(epoch, repository.seal_secrets(secrets), deployment))
+    repository.create_blob(_FIRST_FENCE_KEY, msgspec.msgpack.encode(fence))
     return repository
 
 

@@ -8,6 +8,7 @@ A snapshot stands for the entries that the local log has pruned, which an earlie
 from collections.abc import Callable
 from typing import Protocol
 
+from fleetgrad.coordinator.entries import RepositoryLink
 from fleetgrad.repository.errors import DamagedRepositoryError, FencedError, UnreachableRepositoryError
 from fleetgrad.repository.log import Repository
 from fleetgrad.repository.objects import Deployment, LogObject, create_skip, create_successor, format_key
@@ -141,12 +142,16 @@ class Uploader:
         self._accept_head(self._repository.find_object(index=index, head=head), log, index)
         return True
 
-    def close_repository(self, log: LocalLog, last_index: int) -> None:
-        """Store and witness the log through `last_index`, the entry that replaces the repository."""
+    def close_repository(
+        self, log: LocalLog, last_index: int, successor: RepositoryLink | None = None
+    ) -> None:
+        """Store and witness the log through `last_index`, whose entry moves the log to `successor`."""
         if not self.has_stored_entry(log, last_index):
             while not self.upload_segment(log, last_index):
                 pass
         self.confirm_upload()
+        if successor:
+            self._repository.write_successor(successor)
 
     def confirm_upload(self) -> int:
         """Return an index through which a restore either has the log, or names a missing object."""

@@ -27,6 +27,7 @@ from fleetgrad.storage.archive import Archive
 class Closure(NamedTuple):
     link: RepositoryLink
     change_index: int
+    successor: RepositoryLink
     is_inherited: bool = False
     """A restore follows the entry. The operator chose that restore, so a fence in `link` does not end it."""
 
@@ -36,7 +37,7 @@ def find_required_closure(archive: Archive, stored_index: int) -> Closure | None
     if stored_index < (change_index := archive.state.repository_change_index):
         body = archive.entries.read_entry(change_index).body
         if isinstance(body, RepositoryChange) and body.closes_previous and body.previous_repository:
-            return Closure(body.previous_repository, change_index)
+            return Closure(body.previous_repository, change_index, body.repository)
     return None
 
 
@@ -57,7 +58,7 @@ def list_abandoned_repositories(archive: Archive) -> list[Closure]:
             # An abandonment also covers the earlier moves, which may have been waiting for their closures.
             is_abandoned |= not body.closes_previous
             if is_abandoned and (link := _find_replaced_link(body, earlier_entry.body)):
-                closures.append(Closure(link, entry.index, is_inherited))
+                closures.append(Closure(link, entry.index, body.repository, is_inherited))
         elif isinstance(body, Restore) and body.kind is RestoreKind.TEST:
             break
         else:
@@ -80,7 +81,7 @@ def upload_next_segment(archive: Archive, get_uploader: Callable[[RepositoryLink
             if not is_filled:
                 previous.upload_segment(archive, last_index)  # finds a fence
                 return uploader
-            previous.close_repository(archive, closure.change_index)
+            previous.close_repository(archive, closure.change_index, closure.successor)
         except FencedError:
             raise
         except RepositoryError as error:

@@ -213,7 +213,7 @@ def test_takeover_of_a_fork_ignores_its_own_record(tmp_path, monkeypatch):
     assert "lacks the changes" not in report["warning"]
 
 
-@pytest.mark.parametrize("fault", ["lost", "blocked", "damaged"])
+@pytest.mark.parametrize("fault", ["lost", "blocked"])
 def test_unreadable_earlier_repository_only_adds_a_warning(tmp_path, monkeypatch, fault):
     machine = create_fork_from_before_a_move(tmp_path, monkeypatch)
     first_url, is_released, list_names = machine.urls[0], threading.Event(), DirectoryStore.list_names
@@ -225,8 +225,6 @@ def test_unreadable_earlier_repository_only_adds_a_warning(tmp_path, monkeypatch
 
     if fault == "lost":
         shutil.rmtree(first_url)
-    elif fault == "damaged":
-        next(Path(first_url, "forks").iterdir()).write_bytes(b"{")
     else:
         monkeypatch.setattr(earlier_forks, "_TIMEOUT_SECONDS", 0.1)
         monkeypatch.setattr(DirectoryStore, "list_names", list_names_after_release)
@@ -235,3 +233,22 @@ def test_unreadable_earlier_repository_only_adds_a_warning(tmp_path, monkeypatch
     finally:
         is_released.set()
     assert "would be missed" in warning and f"repository={first_url}" in warning
+
+
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_damaged_fork_record_still_refuses_a_takeover(tmp_path, monkeypatch, has_moved):
+    machine = ForkMachine(tmp_path, monkeypatch, set())
+    if has_moved:
+        machine.move_repository()
+    machine.restore_backup(0, has_outage=True, abandons_forks=False)
+    (path := next(Path(machine.urls[0], "forks").iterdir())).write_bytes(b"{")
+    with pytest.raises(InputError, match=f"forks/{path.name} is damaged.*pass --abandon-forks"):
+        machine.cluster.take_over()
+    assert machine.cluster.take_over("--abandon-forks")["version"] > int(path.name)
+
+
+def test_damaged_fork_record_hides_no_intact_one(tmp_path, monkeypatch):
+    machine = create_fork_from_before_a_move(tmp_path, monkeypatch)
+    for name in ("1", "9" * 15):
+        Path(machine.urls[0], "forks", name).write_bytes(b"{")
+    assert f"repository={machine.fork_urls[0]}" in machine.cluster.take_over("--abandon-forks")["warning"]

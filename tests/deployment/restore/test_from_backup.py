@@ -8,6 +8,7 @@ from pathlib import Path
 
 import pytest
 
+from fleetgrad.cli.repository import verify_repository
 from fleetgrad.config.replica import load_endpoints
 from fleetgrad.coordinator.entries import Fenced
 from fleetgrad.deployment import backup
@@ -103,7 +104,8 @@ def test_repaired_repository_names_the_cluster_that_was_restored_without_it(clus
     assert fork["repository"] in report["warning"] and report["version"] == fork["version"] + 2**26
     Path(cluster.repository_url, key := f"forks/{fork['version']}").write_text("{}")
     with pytest.raises(RepositoryError, match=key):
-        cluster.take_over()
+        verify_repository(cluster.repository_url, cluster.root / "recovery.key")
+    assert f"{key} is damaged" in cluster.take_over()["warning"]  # its fork is already abandoned
 
 
 def test_test_of_a_forked_cluster_records_nothing_in_the_old_repository(cluster):

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from fleetgrad.cli.repository import verify_repository
 from fleetgrad.config.replica import ClusterLayout, load_endpoints, load_replica_config
 from fleetgrad.coordinator.entries import JobPart, OperatorPause, RollbackPlan
 from fleetgrad.coordinator.gateway import Gateway
@@ -183,6 +184,7 @@ def test_every_damaged_object_is_named_and_fences_nothing(cluster, damage):
     cluster.run_command("agents", "revoke", "a")
     root = Path(cluster.repository_url)
     files = read_files(root / "log") | {root / "repository.json": (root / "repository.json").read_bytes()}
+    (root / "first-fence").unlink()  # it replaces a damaged object 0
     for path, content in files.items():
         path.unlink()
         if damage != "deleted":
@@ -213,6 +215,19 @@ def test_fork_restores_the_log_before_a_damaged_last_object(cluster, damage, opt
         cluster.take_over(*options)
     warning = cluster.restore_repository("--fork", *options)["warning"]
     assert "every change after" in warning and path.name in warning
+    assert cluster.read_state() == expected
+
+
+@pytest.mark.parametrize("damage", ["deleted", "truncated"])
+def test_repository_whose_only_fence_is_damaged_has_every_confirmed_change(cluster, damage):
+    """restore2-1."""
+    cluster.run_command("agents", "revoke", "a")
+    expected, url = cluster.read_state(), cluster.repository_url
+    path = min(read_files(Path(url, "log")))
+    path.unlink() if damage == "deleted" else path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(DamagedRepositoryError, match=path.name):
+        verify_repository(url, cluster.directory / "authority" / "recovery.key")
+    cluster.take_over()
     assert cluster.read_state() == expected
 
 

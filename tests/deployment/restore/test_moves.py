@@ -347,3 +347,19 @@ def test_fork_with_a_new_server_key_and_no_root_key_still_copies_the_pruned_roun
     cluster.copy_history()
     shutil.copy(cluster.directory / "authority" / "recovery.key", cluster.root)
     assert cluster.verify_repository(report["repository"])["has_whole_history"]
+
+
+@pytest.mark.parametrize("source", ["repository", "backup"])
+@pytest.mark.parametrize("option", ["--take-over", "--fork"])
+def test_repository_with_a_damaged_closure_names_its_successor(cluster, source, option):
+    """observed-5."""
+    old_url, backup_directory = cluster.repository_url, cluster.create_backup()
+    cluster.move_repository("new")
+    cluster.enrol_device("b")
+    max(read_files(Path(old_url, "log"))).write_bytes(b"damaged")
+    source = old_url if source == "repository" else backup_directory
+    with pytest.raises(InputError, match=f"moved to repository={cluster.root / 'new'}, which is readable"):
+        cluster.restore_source(source, option)
+    with hide_directories(cluster.root / "new"):
+        assert "every change after" in cluster.restore_source(source, "--fork")["warning"]
+    assert list(cluster.read_state()[0]) == ["a"]

@@ -51,7 +51,7 @@ class RestoreKeys:
             )
         return private_key
 
-    def open_repository(self, link: RepositoryLink, state: State) -> Repository:
+    def open_repository(self, link: RepositoryLink, state: State | None) -> Repository:
         """One that was created after a replacement may have another recovery key than that entry."""
         store, recovery_key = open_store(link.url), self._recovery_key
         try:

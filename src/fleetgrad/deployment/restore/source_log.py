@@ -123,6 +123,18 @@ class SourceLog:
                 )
             return
 
+    def _refuse_moved_log(self, error: DamagedRepositoryError) -> None:
+        """Refuse a damaged repository whose successor has more of the log, and so more confirmed changes."""
+        with contextlib.suppress(RepositoryError):
+            for repository in self._repositories.values():
+                if (link := repository.read_successor()) and link.repository_id not in self._repositories:
+                    successor = self._keys.open_repository(link, self._archive.entries.state)
+                    if successor.find_intact_head().head_index > self._archive.head_index:
+                        raise InputError(
+                            f"{error}, but the cluster moved to repository={link.url}, which is readable; "
+                            "restore from that URL"
+                        )
+
     def download_entries(self, request: RestoreRequest, first_repository: Repository | None = None) -> None:
         """Refuse a `request.kind` that does not fit what could be read.
 
@@ -136,6 +148,8 @@ class SourceLog:
         except RepositoryError as error:
             is_unfilled = isinstance(error, _UnfilledRepositoryError)
             is_damaged = isinstance(error, DamagedRepositoryError)
+            if isinstance(error, DamagedRepositoryError) and not is_rehearsed_backup:
+                self._refuse_moved_log(error)
             if not self._accepts_omission and (self._archive.head_index or is_damaged):
                 condition = "Only if those are lost" if is_unfilled else "If that is permanent"
                 error.args = (f"{error}. {condition}, --fork continues without the later changes",)

@@ -224,7 +224,7 @@ class StagedRestore:
         if self._source.open_predecessor:
             previous, closure = self._source.open_predecessor
             uploader = create_uploader(self._archive, previous, closure.link.epoch, old_deployment)
-            uploader.close_repository(self._archive, closure.change_index)
+            uploader.close_repository(self._archive, closure.change_index, closure.successor)
         fence = fence_repository(repository, self._archive, self._secrets, recorded_deployment)
         self._check_environment()
         self._last_state = self._archive.state

@@ -5,6 +5,7 @@ cell readers see only the first row of each code, so no Python call is made and 
 """
 
 import re
+from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
 from functools import reduce
@@ -48,6 +49,8 @@ _MAX_ERROR_CODE_FRACTION = 0.1
 """Of the rows. More frequent values may be measurements."""
 _ACCOUNT_LABEL = "(?i:Account Number)"
 """A Green Button file names its meter in a title row with this label."""
+_SERVICE_SEPARATOR = "\x1f"
+"""Between an account and the value of the `Service` row that follows it."""
 
 
 def _encode_texts(*texts: pl.Expr) -> pl.Expr:
@@ -162,7 +165,7 @@ class _MeterFile:
         return [self.roles[role] for role in roles if role in self.roles]
 
     def _add_accounts(self, rows: pl.LazyFrame) -> pl.LazyFrame:
-        """Without a meter column, each row belongs to the last account that a title row above it names."""
+        """Without a meter column, each row belongs to the last account and service that a title names."""
         if "meter" in self.roles:
             return rows
         if not (titles := re.findall(rf"(?m)^\W*{_ACCOUNT_LABEL}\W+([\w-]+)", self._header.title)):
@@ -170,7 +173,14 @@ class _MeterFile:
         self.roles["meter"] = "meter"
         is_label = _match_rows(pl.nth(0) != "Electric usage", pl.nth(0), _ACCOUNT_LABEL)
         accounts = pl.when(is_label).then(pl.nth(1)).str.extract(r"([\w-]+)")
-        return rows.with_columns(meter=accounts.forward_fill().fill_null(titles[-1]))
+        is_service = pl.nth(0).is_in(["Service", "SERVICE", "service"])
+        services = pl.when(is_service).then(pl.nth(1)).str.strip_chars()
+        meters = accounts.fill_null(
+            accounts.forward_fill().fill_null(titles[-1]) + _SERVICE_SEPARATOR + services
+        )
+        first_services = re.findall(r'(?im)^"?Service"?[,;\t|]"?([^",;\t|\r\n]+)', self._header.title)
+        first_meter = _SERVICE_SEPARATOR.join([titles[-1], *map(str.strip, first_services[-1:])])
+        return rows.with_columns(meter=meters.forward_fill().fill_null(first_meter))
 
     def _add_codes(self, rows: pl.LazyFrame, unread_names: list[str], has_commas: bool) -> pl.LazyFrame:
         """Empty rows, title rows and repeated headers have no reading, and are removed."""
@@ -341,6 +351,16 @@ def _add_exports(net_kwh: FloatArray, export_kwh: FloatArray) -> dict[int, tuple
     }
 
 
+def _name_services(texts: list[str]) -> list[str]:
+    """Return `account/service` for an account with several services, and otherwise only the account."""
+    parts = [text.partition(_SERVICE_SEPARATOR)[::2] for text in texts]
+    service_counts = Counter(account for account, service in set(parts) if service)
+    return [
+        f"{account}/{service}" if service and service_counts[account] > 1 else account
+        for account, service in parts
+    ]
+
+
 def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> MeterReadings:
     """The hour that daylight saving repeats is left out, unless its times have UTC offsets."""
     file = _open_meter_file(path, file_format)
@@ -353,7 +373,7 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
     # A leading apostrophe keeps a spreadsheet from rounding a long ID.
     if "" in (texts := [text.removeprefix("'") for text in meters.columns[file.roles["meter"]]]):
         raise meters.create_error(texts.index(""), file.roles["meter"], "expected the meter in every row")
-    names, meter_indexes = np.unique(np.array(texts, object), return_inverse=True)
+    names, meter_indexes = np.unique(np.array(_name_services(texts), object), return_inverse=True)
     if (size := len(names) * len(starts)) > MAX_READING_COUNT:
         raise InputError(f"{path}: {len(names)} meters by {len(starts)} intervals exceed {MAX_READING_COUNT}")
     energy, is_export = file.parse_net_energies(seconds)
@@ -368,8 +388,7 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
         rows = np.flatnonzero(channels.take(cells) != energies)
         for row in (first_row + rows[is_exact[cells[rows] % len(starts)]]).tolist():
             problem = "another row has a different reading for this meter and interval; keep one channel"
-            advice = "with `select` in the --format file, or one service of each account"
-            raise file.create_row_error(row, f"{problem} {advice}")
+            raise file.create_row_error(row, f"{problem} with `select` in the --format file")
     net_kwh, *exports = channels.reshape(-1, len(names), len(starts))[..., : is_exact.sum()]
     ambiguous_readings = _add_exports(net_kwh, exports[0]) if exports else {}
     error_codes: dict[int, FloatArray] = {}

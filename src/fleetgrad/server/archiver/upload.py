@@ -132,7 +132,7 @@ class _UploadThread:
 
     def close_repository(self, closure: Closure) -> None:
         archive = self._read_archive()
-        self._get_uploader(closure.link).close_repository(archive, closure.change_index)
+        self._get_uploader(closure.link).close_repository(archive, closure.change_index, closure.successor)
 
     def record_fork(self, fork: Fork, link: RepositoryLink) -> None:
         write_fork_record(open_store(fork.url), fork, link.url)
