@@ -13,6 +13,28 @@ settings.register_profile(
 settings.load_profile("seeded")
 
 
+ACCEPTED_SKIP_REASONS = (
+    "no IPv6 address",
+    "the CPU lacks",
+    "mount namespaces are not available",
+    "the file system has no birth times",
+    "this checkout lacks commit",
+    "`make maintained-etcd-test` runs it",
+)
+"""What `.ci/run` cannot install. See journal/decisions/skipped-tests.md."""
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """In CI, a skip with another reason is a failure."""
+    report = yield
+    if report.skipped and "CI" in os.environ and not hasattr(report, "wasxfail"):
+        reason = report.longrepr[2]
+        if not any(text in reason for text in ACCEPTED_SKIP_REASONS):
+            report.outcome, report.longrepr = "failed", f"CI must run this test: {reason}"
+    return report
+
+
 def pytest_collection_finish():
     """Keep the garbage collector from scanning every module and test item again and again."""
     gc.freeze()

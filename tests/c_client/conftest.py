@@ -23,8 +23,7 @@ def find_missing_tool():
 
 def build_programs(build_directory, *variables):
     if missing_tool := find_missing_tool():
-        end_test = pytest.fail if "CI" in os.environ else pytest.skip
-        end_test(f"the C client needs {missing_tool}: install build-essential and libsodium-dev")
+        pytest.skip(f"the C client needs {missing_tool}: install build-essential and libsodium-dev")
     command = ["make", "--jobs=2", f"BUILD_DIRECTORY={build_directory}", *variables, "all", "checks"]
     subprocess.run(command, cwd=SOURCE_DIRECTORY, check=True)
     return build_directory

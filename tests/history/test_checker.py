@@ -4,6 +4,8 @@ import pytest
 
 from fleetgrad.config.coordinator import CoordinatorConfig
 from fleetgrad.coordinator.entries import (
+    Device,
+    Enrolment,
     OperatorPause,
     Promotion,
     Ramp,
@@ -277,6 +279,14 @@ LOG_CASES = {
     "version that adversaries could fill": (
         UNDECIDED,
         [create_round(0, 1, create_record(), adversary_bound=1)],
+        ["pause_rule"],
+    ),
+    "version with only 1.5 times the adversary bound": (
+        UNDECIDED,
+        [
+            Enrolment([Device("c", b"")]),
+            create_round(0, 1, *(create_record(agent_index=n) for n in (1, 2, 3)), adversary_bound=2),
+        ],
         ["pause_rule"],
     ),
     "version during a pause": (UNDECIDED, [OperatorPause("maintenance"), FIRST_ROUND], ["pause_rule"]),

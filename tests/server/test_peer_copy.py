@@ -64,9 +64,12 @@ def test_busy_peer_does_not_delay_the_copy_from_an_idle_one(tmp_path):
         assert copy_path.stat().st_size == source_path.stat().st_size
 
 
+@pytest.mark.parametrize("is_forwarded", [False, True])
 @pytest.mark.parametrize("is_stalled", [False, True])
-def test_copy_ends_early_only_if_the_receiver_makes_no_progress(tmp_path, monkeypatch, is_stalled):
-    """The slow receiver takes less than a chunk in twice the timeout."""
+def test_copy_ends_early_only_if_the_receiver_makes_no_progress(
+    tmp_path, monkeypatch, is_stalled, is_forwarded
+):
+    """The slow receiver takes less than a chunk in twice the timeout. Forwarding is members-4 (0.8.0)."""
     monkeypatch.setattr(peer_copy, "STALL_TIMEOUT_SECONDS", 2.0)
     path = tmp_path / "archive.sqlite"
 
@@ -78,15 +81,22 @@ def test_copy_ends_early_only_if_the_receiver_makes_no_progress(tmp_path, monkey
         finally:
             has_ended.set()
 
+    async def forward_file(request):
+        async with ClientSession() as session:
+            return await peer_copy.forward_archive_file(session, f"http://{request.host}", request)
+
     async def receive_file():
         application, loop = web.Application(), asyncio.get_running_loop()
         application.router.add_get(FILE_PATH, handle_request)
+        application.router.add_get("/forwarded", forward_file)
+        target = "/forwarded" if is_forwarded else peer_copy._FILE_TARGET
         async with test_utils.TestServer(application) as server, asyncio.timeout(60):
             with socket.socket() as receiver:
                 receiver.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
                 receiver.setblocking(False)
                 await loop.sock_connect(receiver, (server.host, server.port))
-                await loop.sock_sendall(receiver, f"GET {peer_copy._FILE_TARGET} HTTP/1.0\r\n\r\n".encode())
+                header = f"GET {target} HTTP/1.0\r\nHost: {server.host}:{server.port}\r\n\r\n"
+                await loop.sock_sendall(receiver, header.encode())
                 if is_stalled:
                     await has_ended.wait()
                 byte_count, slow_end_time = 0, loop.time() + (0 if is_stalled else 4)
@@ -96,6 +106,7 @@ def test_copy_ends_early_only_if_the_receiver_makes_no_progress(tmp_path, monkey
                         await asyncio.sleep(0.05 if loop.time() < slow_end_time else 0)
                 return byte_count
 
+    byte_count = 96_000_000 if is_forwarded else 12_000_000  # more than the sockets' buffers
     with contextlib.closing(Archive(path)) as archive:
-        archive.connection.executescript("CREATE TABLE padding AS SELECT zeroblob(12000000)")
-        assert (asyncio.run(receive_file()) < 12_000_000) == is_stalled
+        archive.connection.executescript(f"CREATE TABLE padding AS SELECT zeroblob({byte_count})")
+        assert (asyncio.run(receive_file()) < byte_count) == is_stalled

@@ -10,4 +10,4 @@ Models found these by comparing the tests of 0.7.0 and 0.8.0. They are open, and
 | listed-36, review-18 | The return check's limits are looser than in 0.7.0, and several cases of membership, clocks and counts have weaker successors | Keep the original limits as expected failures |
 | listed-37, review-16 | The audit and the live faults cover no restore, label, membership, pruning or damage to the index of decisions | Add them to the schedule and the catalog |
 | review-17 | The audit does not model sampling, so it accepts a row in an unsampled slot | Recompute the sample |
-| recorded-30 | Tests skip without Chromium, IPv6, namespaces or earlier commits, and two expected failures are not strict | Fail on a skip in CI |
+| recorded-30 | Two expected failures are not strict. Skips [now fail in CI](../../decisions/skipped-tests.md) | Make their triggers deterministic |

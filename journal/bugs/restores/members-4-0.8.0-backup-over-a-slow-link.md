@@ -4,6 +4,6 @@ A model tester of the fix of storage-3 found it. At 128 kbit/s, the download of 
 
 **Cause.** The admin process forwards the archive only as fast as the client reads. Its connection from the archiver then has a zero window, and ends at that one's timeout of 30 s.
 
-**Open.** No fix was attempted. The fix to try is to set the timeout on the connection to the client instead.
+**Fix.** The timeout is on the connection to the client, where the kernel sees real progress. The archiver sets none towards its own admin process, whose exit closes that socket.
 
-**Test.** None: it needs a live slow link for over 30 s.
+**Test.** The forwarded cases of `test_copy_ends_early_only_if_the_receiver_makes_no_progress` in tests/server/test_peer_copy.py. Without the fix, the slow receiver got 7 of 12 MB.

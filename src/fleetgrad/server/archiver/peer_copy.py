@@ -27,6 +27,8 @@ from fleetgrad.storage.archive_schema import ARCHIVE_FORMAT_VERSION
 
 _FILE_TARGET = f"{FILE_PATH}?max_format_version={ARCHIVE_FORMAT_VERSION}"
 """A peer with a later format refuses the request."""
+_FORWARDED_PARAMETER = "is_forwarded"
+"""The forwarder reads in bursts, between which its window is zero. It times its own client instead."""
 _CHUNK_BYTES = 4 << 20
 _RETRY_SECONDS = 2.0
 _MAX_ATTEMPT_COUNT = 300
@@ -75,7 +77,8 @@ class ArchiveFileServer:
             response.content_length = file_bytes = os.fstat(self._descriptor).st_size
             await response.prepare(request)
             try:
-                _set_stall_timeout(request)
+                if _FORWARDED_PARAMETER not in request.query:
+                    _set_stall_timeout(request)
                 for offset in range(0, file_bytes, _CHUNK_BYTES):
                     chunk = await asyncio.to_thread(os.pread, self._descriptor, _CHUNK_BYTES, offset)
                     await response.write(chunk)
@@ -92,10 +95,13 @@ async def forward_archive_file(
     response = web.StreamResponse()
     try:
         async with session.get(
-            archiver_url + _FILE_TARGET, timeout=DOWNLOAD_TIMEOUT, raise_for_status=True
+            f"{archiver_url}{_FILE_TARGET}&{_FORWARDED_PARAMETER}=1",
+            timeout=DOWNLOAD_TIMEOUT,
+            raise_for_status=True,
         ) as source:
             response.content_length = source.content_length
             await response.prepare(request)
+            _set_stall_timeout(request)
             async for chunk in source.content.iter_any():
                 await response.write(chunk)
     except (aiohttp.ClientError, OSError) as error:

@@ -142,7 +142,7 @@ class LogView:
             problem = f"applies {applied_count} gradients without a version" if applied_count else ""
         elif self._is_paused_by_operator:
             problem = f"commits version={body.step.version} during an operator's pause"
-        elif applied_count < self._config.min_accepted_count or applied_count <= body.adversary_bound:
+        elif applied_count < self._config.min_accepted_count or applied_count <= 1.5 * body.adversary_bound:
             problem = (
                 f"commits version={body.step.version} from {applied_count} gradients, with "
                 f"min_accepted_count={self._config.min_accepted_count}, "
