@@ -112,3 +112,11 @@ No generated device was served an outdated version, in 128,000,000 requests. The
 - My script deleted the first restore's archives after copying them, so those replicas downloaded the log, and took 99 s to reach a quorum. That figure is not a normal restore's.
 - I compared two clusters without checking their speed first, and only then alternated the versions on one.
 - `round_timeline.py` estimated each clock's offset once, although they drifted by up to 50 ms. It now does so for each round.
+
+## Questions for a third cluster
+
+1. Does scale-3 remain with its fixes: the first minute after a restore, a mass revocation, and the exit of a stop by label?
+2. What breaks in a storm of 3,000,000 while a site is lost, once the generator is not the limit?
+3. Do devices that need long catch-ups, an enrolment beside online devices, or a power loss during bulk writes break a promise?
+
+They need the same five replicas, one machine for the operator and the repository, and three for the generator.
