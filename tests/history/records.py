@@ -44,6 +44,21 @@ WITHHELD_LEASE_CASES = (
     ],
 )
 """The reply to a poll during a promotion, for both checkers."""
+EXPIRY_CODE_CASES = (
+    ("log_format", "accepts_expired", "code", "expected"),
+    [
+        (3, True, OutcomeCode.EXPIRED, []),
+        (3, True, STALE, ["outcome_committed"]),
+        (3, False, OutcomeCode.EXPIRED, ["outcome_committed"]),
+        (3, False, STALE, []),
+        (3, None, OutcomeCode.EXPIRED, []),
+        (3, None, STALE, []),
+        (2, True, OutcomeCode.EXPIRED, []),
+        (2, True, STALE, []),
+        (2, False, OutcomeCode.EXPIRED, ["outcome_committed"]),
+    ],
+)
+"""The outcome of a stale submission with an expired number, for both checkers."""
 
 
 def get_policy_digest(version):

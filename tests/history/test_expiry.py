@@ -2,10 +2,12 @@
 
 import pytest
 
+from fleetgrad.coordinator.entries import FormatUpgrade
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.simulation.history.events import RecordedSubmission, ReplyReceived, RequestSent
 from tests.history.records import (
     DIGEST,
+    EXPIRY_CODE_CASES,
     MAX_VERSION_LAG,
     create_fetch,
     create_log,
@@ -20,12 +22,14 @@ COMMITTED, FINAL = "outcome_committed", "outcome_final"
 LAST_VERSION = 5
 
 
-def create_aged_log(paused_round_count):
+def create_aged_log(paused_round_count, *bodies):
     """Versions 1 and 2 apply the numbers 1 and 5 of agent a. The rest precede the paused rounds."""
     records = [create_record(1), create_record(5)]
     records += [create_record(index, agent_index=2, base_version=index + 1) for index in (1, 2, 3)]
     rounds = [create_round(index, index + 1, record) for index, record in enumerate(records)]
-    return create_log(*rounds, *(create_round(len(rounds) + i, 0) for i in range(paused_round_count)))
+    return create_log(
+        *bodies, *rounds, *(create_round(len(rounds) + i, 0) for i in range(paused_round_count))
+    )
 
 
 def create_answers(sequence, base_version, codes):
@@ -74,6 +78,13 @@ def test_expiry_is_accepted_only_from_its_first_possible_round(name):
 )
 def test_age_excuses_no_other_answer(sequence, base_version, codes, expected):
     assert list_violations(create_answers(sequence, base_version, codes), create_aged_log(1100)) == expected
+
+
+@pytest.mark.parametrize(*EXPIRY_CODE_CASES)
+def test_code_of_an_expired_submission_follows_its_request(log_format, accepts_expired, code, expected):
+    events = create_answers(3, 0, [code])
+    events[0].accepts_expired = accepts_expired
+    assert list_violations(events, create_aged_log(1100, FormatUpgrade(log_format))) == expected
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,5 @@
 """The audit's clients, beside `fleetgrad fleet`. Usage: python -m tests.faults.audit.clients --help"""
 
-import contextlib
 import json
 import os
 import shlex
@@ -25,12 +24,9 @@ from fleetgrad.deployment.creation import read_repository_url
 from fleetgrad.repository.keys import read_recovery_key
 from fleetgrad.repository.log import open_repository
 from fleetgrad.repository.stores import open_store
-from fleetgrad.server.admin.api import GetServerKey
-from fleetgrad.server.admin.documents import ServerKey
-from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.simulation.history.events import FORMAT_VERSION, ClientHeader
 from fleetgrad.simulation.history.recorder import EventListener
-from fleetgrad.storage.archive import Archive
+from tests.faults.audit.campaign import export_logs
 from tests.faults.audit.records import ADMINISTRATOR, DEVICE_LEASE_SECONDS, DEVICE_TIME_SCALE
 
 application = typer.Typer()
@@ -113,17 +109,10 @@ def run_commands(schedule_name: str, cluster_directory: Path, output_path: Path,
             print(json.dumps(record), file=output_file)
 
 
-@application.command()
-def export_logs(cluster_directory: Path, output_directory: Path):
+@application.command("export-logs")
+def write_logs(cluster_directory: Path, output_directory: Path):
     """Write each replica's whole log, with the rounds that it has pruned, and the current server key."""
-    output_directory.mkdir()
-    client = AdminClient(cluster_directory)
-    server_key = client.send_as_replica(GetServerKey(includes_private_key=True), ServerKey)
-    (output_directory / "server.key").write_bytes(server_key.private_key)
-    for replica in client.replicas:
-        with contextlib.closing(Archive(output_directory / f"{replica.name}.sqlite")) as archive:
-            for page in AdminClient(cluster_directory, replica_name=replica.name).iterate_entry_pages():
-                archive.append_entries(page)
+    export_logs.export_logs(cluster_directory, output_directory)
 
 
 if __name__ == "__main__":

@@ -14,6 +14,8 @@ def check_exchanges(log, events, is_partial_history):
     observations, head_reads = [], []
 
     def observe_policy(time, name, version, digest):
+        if time > log.end_time or log.is_lost_version(version):
+            return
         log.check_promise("version_durable", version == 0 or version in log.policy_digests, name, version)
         expected_digest = log.policy_digests.setdefault(version, digest)
         log.check_promise("version_immutable", digest == expected_digest, name, version)
@@ -23,9 +25,9 @@ def check_exchanges(log, events, is_partial_history):
     for kind, time, name, *fields in events:
         log.counts[f"{kind} events"] += 1
         if kind == "request":
-            counter, _, target_version, submission, queries, *_ = fields
+            counter, _, target_version, submission, queries, _, accepts_expired, *_ = *fields, None, None
             payloads = [(*query, None) for query in queries] + ([submission] if submission else [])
-            requests[name, counter] = time, target_version, payloads, highest_versions[name]
+            requests[name, counter] = time, target_version, payloads, highest_versions[name], accepts_expired
             if submission:
                 sent.add((name, *submission))
         elif kind == "policy":
@@ -35,11 +37,12 @@ def check_exchanges(log, events, is_partial_history):
             observe_policy(time, name, *fields)
         elif kind == "reply":
             counter, _, reply_outcomes, part, *_ = fields
-            send_time, target_version, payloads, highest_version = requests[name, counter]
+            send_time, target_version, payloads, highest_version, accepts_expired = requests[name, counter]
             payloads = list(payloads)
             for sequence, code, value in reply_outcomes:
                 payloads.remove(payload := next(payload for payload in payloads if payload[0] == sequence))
-                check_outcome(log, outcomes, name, payload, code, value, send_time, time)
+                if log.covers_period(send_time, time):
+                    check_outcome(log, outcomes, name, payload, code, value, send_time, time, accepts_expired)
                 if code == APPLIED:
                     observations.append((time, value))
             if part:
@@ -55,21 +58,26 @@ def check_exchanges(log, events, is_partial_history):
     check_head_reads(log, sorted(observations), head_reads)
 
 
-def is_expiry_answer(log, name, payload, code, send_time, reply_time):
-    """Apply the table of "At most once" in docs/history.md. A query has no base version."""
+def is_expiry_answer(log, name, payload, code, send_time, reply_time, accepts_expired):
+    """Apply the table of "At most once" in docs/history.md. A query has no base version.
+
+    `accepts_expired` is None if the history does not say. A replica of release 0.8.0 ignores it.
+    """
     sequence, digest, base_version = payload
     states = log.list_states(send_time, reply_time)
     decision = log.decisions.get((name, sequence))
     if base_version is None:
         is_allowed = code == UNKNOWN or (code == REVOKED and name in states[-1].revoked_names)
     elif code in (STALE, EXPIRED):
-        is_allowed = base_version < states[-1].min_base_version
+        may_be_stale = not accepts_expired or states[0].log_format < 3
+        is_expected_code = may_be_stale if code == STALE else accepts_expired is not False
+        is_allowed = is_expected_code and base_version < states[-1].min_base_version
     else:
         is_allowed = code == CONFLICT and not (decision and decision.digest == digest)
     return is_allowed and log.sequences.may_be_expired(name, sequence, states[-1].round_count)
 
 
-def check_outcome(log, outcomes, name, payload, code, value, send_time, reply_time):
+def check_outcome(log, outcomes, name, payload, code, value, send_time, reply_time, accepts_expired):
     """`outcomes` has the first terminal outcome of each payload, and the time of that reply."""
     (sequence, digest, _), outcome = payload, (code, value if code == APPLIED else 0)
     key, decision = (name, sequence, digest), log.decisions.get((name, sequence))
@@ -81,7 +89,7 @@ def check_outcome(log, outcomes, name, payload, code, value, send_time, reply_ti
     is_final = code < PENDING and code != REVOKED
     is_later = first_outcome and (is_final or first_time < send_time)
     needs_expiry = not is_logged and (is_later or is_final)
-    if needs_expiry and is_expiry_answer(log, name, payload, code, send_time, reply_time):
+    if needs_expiry and is_expiry_answer(log, name, payload, code, send_time, reply_time, accepts_expired):
         log.counts["answers for expired numbers"] += 1
         if is_final:
             outcomes.setdefault(key, (outcome, reply_time))

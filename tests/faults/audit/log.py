@@ -3,6 +3,7 @@
 import bisect
 import hashlib
 import itertools
+import json
 import math
 import struct
 import zlib
@@ -13,6 +14,7 @@ from msgspec import msgpack
 
 from tests.faults.audit.expiry import UsedSequences
 from tests.faults.audit.records import ADMINISTRATOR, Findings
+from tests.faults.audit.shares import ShareCommand, Shares
 from tests.faults.audit.slots import Slots
 
 APPLIED, STALE, FILTERED, SUPERSEDED, CONFLICT, REVOKED, PENDING, UNKNOWN = 1, 2, 3, 4, 5, 7, 16, 19
@@ -20,8 +22,9 @@ EXPIRED = 8
 REPEATED_ROLLBACK_VERSIONS = 2880
 DEFAULT_LEASE_SECONDS = 96 * 3600
 MIN_RAMP_STEP_COUNT, MAX_RAMP_STEP_COUNT, RAMP_STEP_SECONDS = 20, 200, 60
-NEUTRAL_KINDS = {"job_part", "firmware", "repository", "fenced", "membership", "keys"}
-"""No promise of the audit depends on these entries, except on the replacement of a key."""
+NEUTRAL_KINDS = {"job_part", "firmware", "repository", "fenced", "keys"}
+"""No promise of the audit depends on these entries, except on the replacement of a key or token."""
+RESTORE_REASON, RESTORE_VERSION_GAP, MIN_RESTORED_VERSION = "restore from backup", 2**26, 2**42
 MANIFEST_RECORD = struct.Struct("<IIQ8sB")
 
 
@@ -39,20 +42,32 @@ class StablePolicy(NamedTuple):
     key: bytes
 
 
-class State(NamedTuple):
-    """What determines a reply, after one entry."""
+class Promotion(NamedTuple):
+    digest: str
+    canary_fraction: float
+    keeps_digest: bool
+    keeps_canary_fraction: bool
 
+
+class State(NamedTuple):
+    """What determines a reply or a command's output, after one entry. Its fields are never modified."""
+
+    version: int = 0
     round_count: int = 0
     min_base_version: int = 0
-    fraction: float = 1.0
+    shares: Shares = Shares()
     rollout_key: bytes = b""
     lease_seconds: int = DEFAULT_LEASE_SECONDS
     stable_policy: StablePolicy | None = None
     rollback_version: int = 0
+    rollback_time: float = -math.inf
     replacement_count: int = 0
     log_format: int = 1
     revoked_names: frozenset = frozenset()
-    roles: dict = {ADMINISTRATOR: ADMINISTRATOR}  # noqa: RUF012, because it is never modified
+    quarantined_names: frozenset = frozenset()
+    roles: dict = {ADMINISTRATOR: ADMINISTRATOR}  # noqa: RUF012
+    labels: dict = {}  # noqa: RUF012
+    replica_phases: dict = {}  # noqa: RUF012
 
 
 class Change(NamedTuple):
@@ -62,12 +77,11 @@ class Change(NamedTuple):
     operator: str
     subject: tuple
     value: object
+    reason: str
 
 
 class Ramp(NamedTuple):
-    ramp_id: bytes
     start_time: float
-    start_fraction: float
     seconds: float
     step_count: int
     step_index: int = 0
@@ -85,17 +99,24 @@ def decode_manifest(data):
 
 
 class Log(Findings):
-    def __init__(self, server_key, clock_skew_seconds=0.0):
-        """`clock_skew_seconds` is the largest difference between the clocks of replicas and clients."""
+    def __init__(self, server_key, clock_skew_seconds=0.0, commands=(), period=(-math.inf, math.inf)):
+        """`clock_skew_seconds` is the largest difference between the clocks of replicas and clients.
+
+        The log explains only `period`, which lies between the cluster's restore and the log's export.
+        """
         super().__init__()
-        self.clock_skew_seconds = clock_skew_seconds
+        self.clock_skew_seconds, (self.start_time, self.end_time) = clock_skew_seconds, period
+        self.share_commands = {
+            c.reason: c.share_command for c in commands if c.reason and c.words == ("rollout", "set")
+        }
+        self.public_keys, self.lost_versions, self.confirmations, self.reason = {}, [], [], ""
         self.slots, self.sequences, self.quarantined_indexes = Slots(server_key), UsedSequences(), set()
         self.names, self.agent_indexes = [None], {}  # indexes start at 1
         self.decisions, self.policy_digests, self.changes = {}, {}, []
         self.version = self.generation = 0
         self.config, self.is_paused = {"max_version_lag": 0}, False
-        self.ramp = self.candidate_digest = None
-        self.target_fraction, self.release_versions = 1.0, {}
+        self.ramps, self.listed_ramp_ids, self.candidate_digest = {}, set(), None
+        self.release_versions = {}
         """`release_versions` has the version at which each agent's last quarantine ended."""
         self.next_round, self.resume_round, self.planned_source_version = 0, None, None
         self.automatic_rollback_version = -math.inf
@@ -106,6 +127,15 @@ class Log(Findings):
     @property
     def time_scale(self):
         return self.config["time_scale"]
+
+    def covers_period(self, start_time, end_time):
+        return self.start_time <= start_time and end_time <= self.end_time
+
+    def is_lost_version(self, version):
+        return any(version in versions for versions in self.lost_versions)
+
+    def find_confirmed_index(self, time):
+        return max((index for index, end_time in self.confirmations if end_time < time), default=0)
 
     def find_index_range(self, start_time, end_time):
         """Return the lowest and the highest index that the head can have had between two clients' times."""
@@ -135,6 +165,7 @@ class Log(Findings):
             self.check_promise("total_order", (index, stated_hash) == (expected_index, parent_hash), index)
             parent_hash, self.operator = hashlib.blake2b(data, digest_size=32).digest(), "".join(rest[:1])
             self.counts[kind] += 1
+            self.reason = ""
             self.replay_entry(kind, fields)
             self.states.append(self.state)
             self.creation_times.append(max(self.entry_time, self.creation_times[-1]))
@@ -146,7 +177,7 @@ class Log(Findings):
         self.state = self.state._replace(**fields)
 
     def add_change(self, *subject, value=True):
-        self.changes.append(Change(len(self.states), self.operator, subject, value))
+        self.changes.append(Change(len(self.states), self.operator, subject, value, self.reason))
 
     def replay_entry(self, kind, fields):
         match kind, fields:
@@ -156,40 +187,56 @@ class Log(Findings):
                 self.set_config(config)
                 for name in rest[0] if rest else ():
                     self.add_change("training", "configure", name, value=config.get(name))
-            case "quarantine", [agent_indexes, is_release, *_]:
+            case "quarantine", [agent_indexes, is_release, *rest]:
+                self.reason = "".join(rest[1:2])
                 self.quarantined_indexes.update(agent_indexes)
                 self.quarantined_indexes.difference_update(agent_indexes if is_release else ())
                 self.release_versions.update(dict.fromkeys(agent_indexes if is_release else (), self.version))
+                self.update_state(
+                    quarantined_names=frozenset(self.names[i] for i in self.quarantined_indexes)
+                )
                 for index in agent_indexes:
                     self.add_change("agents", "quarantine", self.names[index], value=not is_release)
             case "enrolment", [devices, *_]:
-                for name, *_ in devices:
-                    if self.agent_indexes.setdefault(name, len(self.names)) == len(self.names):
-                        self.names.append(name)
-            case "revocation", [agent_indexes, *_]:
+                self.replay_enrolment(devices)
+            case "revocation", [agent_indexes, *rest]:
+                self.reason = "".join(rest[:1])
                 names = {self.names[index] for index in agent_indexes}
                 self.update_state(revoked_names=self.state.revoked_names | names)
                 for name in names:
                     self.add_change("agents", "revoke", name)
             case "pause", [reason, *rest]:
                 self.replay_pause(reason, rest[0] if rest else None)
-            case "rollback" | "large_rollback" | "restore", [source_version, step, *_]:
+            case "rollback" | "large_rollback", [source_version, step, *rest]:
+                self.reason = "".join(rest[:1])
                 self.replay_rollback(source_version, step)
-            case "job_update", [_, _, _, _, _, _, step, *_]:
-                self.add_change("training", "update")
+            case "restore", [source_version, step, *_]:
+                self.replay_restore(source_version, step)
+            case "job_update", [job_json, _, _, _, _, _, step, _, reason, *_]:
+                self.reason = reason
+                self.add_change("training", "update", value=json.loads(job_json))
                 if step:
+                    self.check_promise(
+                        "promotion_restores", self.has_trained_weights(step), "job update", step[0]
+                    )
                     self.add_version(step, is_invalidation=True)
             case "rollout", _:
                 self.replay_rollout(*fields)
-            case "rollout_command", [[labels, fraction, _, seconds, ramp_id, *_], *_]:
-                self.replay_rollout_command(labels, fraction, seconds, ramp_id)
+            case "rollout_command", [[labels, fraction, keeps_labels, seconds, ramp_id, *_], reason, *_]:
+                self.reason = reason
+                step_count = min(
+                    max(round(seconds / RAMP_STEP_SECONDS), MIN_RAMP_STEP_COUNT), MAX_RAMP_STEP_COUNT
+                )
+                command = ShareCommand(fraction, frozenset(labels.items()), keeps_labels, seconds)
+                self.replay_share_command(command, ramp_id, min(step_count, math.ceil(seconds)))
             case "ramp_step", [ramp_id, step_index]:
-                if self.ramp and self.ramp.ramp_id == ramp_id:  # otherwise a later command has replaced it
-                    self.replay_ramp_step(step_index)
-                    self.update_fraction()
+                self.replay_ramp_step(ramp_id, step_index)
+            case "membership", [{"records": records}, *_]:
+                self.replay_membership({record["address"]["name"]: record["phase"] for record in records})
             case "format_upgrade", [log_format]:
                 self.update_state(log_format=log_format)
-            case "promotion", [policy, step, *_]:
+            case "promotion", [policy, step, *rest]:
+                self.reason = "".join(rest[:1])
                 self.replay_promotion(StablePolicy(*policy), step)
             case "resumption", [_, step]:
                 self.check_promise("promotion_restores", step[2].hex() == self.candidate_digest, step[0])
@@ -204,6 +251,8 @@ class Log(Findings):
                 self.generation = generation
                 self.update_state(replacement_count=self.state.replacement_count + 1)
                 self.add_change("keys", "replace")
+            case "keys", ["metrics_token", _]:
+                self.add_change("keys", "replace-metrics-token")
             case "round", _:
                 self.replay_round(fields)
             case _ if kind not in NEUTRAL_KINDS:
@@ -217,7 +266,7 @@ class Log(Findings):
         _, _, _, rollout, log_format, _, keys, *_ = *rest, *[None] * 7
         self.update_state(log_format=log_format or 1)
         if rollout:
-            self.update_state(rollout_key=rollout[1], fraction=rollout[2])
+            self.update_state(rollout_key=rollout[1], shares=Shares(rollout[2]))
         if keys:
             self.slots.start_generation(keys[4], is_first=True)
 
@@ -228,47 +277,80 @@ class Log(Findings):
             min_base_version=max(self.state.min_base_version, self.version - config["max_version_lag"]),
         )
 
-    def replay_rollout(self, key, fraction, label_shares=(), _reason="", ramps=(), is_ramp_step=False):
-        """Without labels, the last command takes over every device."""
-        if label_shares:
-            raise ValueError(f"the audit does not model label_shares={label_shares}")
-        seconds, ramp_id, step_index, step_count = ramps[-1][3:7] if ramps else (0.0, None, 0, 0)
-        if not is_ramp_step:
-            self.add_change("rollout", "set", value=(fraction, seconds))
-            self.ramp = None
+    def replay_enrolment(self, devices):
+        labels = dict(self.state.labels)
+        for name, public_key, *rest in devices:
+            if self.agent_indexes.setdefault(name, len(self.names)) == len(self.names):
+                self.names.append(name)
+            labels[name] = frozenset(rest[0].items() if rest else ())
+            if self.public_keys.setdefault(name, public_key) == public_key:
+                self.add_change("agents", "enrol", name, value=labels[name])
+            else:
+                self.add_change("agents", "rotate-key", name, value=public_key.hex())
+                self.check_promise(
+                    "change_requested", labels[name] == self.state.labels[name], name, labels[name]
+                )
+            self.public_keys[name] = public_key
+        self.update_state(labels=labels)
+
+    def replay_membership(self, phases):
+        removed_names = {name for name, phase in self.state.replica_phases.items() if phase == "removed"}
+        is_valid = 2 <= list(phases.values()).count("active") <= 5 and all(
+            phases.get(name) == "removed" for name in removed_names
+        )
+        self.check_promise("membership_valid", is_valid, phases)
+        self.update_state(replica_phases=phases)
+
+    def replay_rollout(self, key, fraction, label_shares=(), reason="", ramps=(), is_ramp_step=False):
+        """The entry's shares are not trusted. It only says which command it commits, or which ramp advances."""
+        self.reason, ramps = reason, {ramp[4]: ramp for ramp in ramps if ramp[3]}
+        if is_ramp_step:
+            for ramp_id in self.listed_ramp_ids:
+                step_index = ramps[ramp_id][5] if ramp_id in ramps else self.ramps[ramp_id].step_count
+                self.replay_ramp_step(ramp_id, step_index)
+            is_expected = self.listed_ramp_ids or fraction == self.state.shares.get_fractions(frozenset())[0]
+            self.check_promise("ramp_gradual", is_expected, self.entry_time, fraction)
+        else:
+            ramp_id = next((ramp_id for ramp_id in ramps if ramp_id not in self.ramps), None)
+            seconds, _, step_index, step_count = ramps[ramp_id][3:7] if ramp_id else (0.0, None, 0, 0)
+            if reason.startswith(RESTORE_REASON):
+                command = ShareCommand(0.0)
+            elif not (command := self.share_commands.get(reason)):
+                if label_shares:
+                    raise ValueError(
+                        f"the audit does not model label_shares={label_shares} without their command"
+                    )
+                command = ShareCommand(fraction, seconds=seconds)
             if seconds:
-                self.ramp = Ramp(ramp_id, self.entry_time, self.state.fraction, seconds, step_count)
                 is_valid = step_index == 0 and 1 <= step_count <= MAX_RAMP_STEP_COUNT
                 self.check_promise("ramp_gradual", is_valid, self.entry_time, step_index, step_count)
-        elif self.ramp:
-            self.replay_ramp_step(step_index if ramps else self.ramp.step_count)
-        else:
-            self.check_promise("ramp_gradual", fraction == self.state.fraction, self.entry_time, fraction)
-        self.target_fraction = fraction
+            self.replay_share_command(command._replace(seconds=seconds), ramp_id, step_count)
+        self.listed_ramp_ids = set(ramps)
         self.update_state(rollout_key=key)
-        self.update_fraction()
 
-    def replay_rollout_command(self, labels, fraction, seconds, ramp_id):
-        """The entry has only the command, so the number of steps follows from `seconds`."""
-        step_count = min(max(round(seconds / RAMP_STEP_SECONDS), MIN_RAMP_STEP_COUNT), MAX_RAMP_STEP_COUNT)
-        ramp = labels, fraction, False, seconds, ramp_id, 0, min(step_count, math.ceil(seconds))
-        self.replay_rollout(self.state.rollout_key, fraction, labels, ramps=[ramp])
+    def replay_share_command(self, command, ramp_id, step_count):
+        self.add_change("rollout", "set", value=command)
+        if command.seconds:
+            self.ramps[ramp_id] = Ramp(self.entry_time, command.seconds, step_count)
+            self.listed_ramp_ids.add(ramp_id)
+        self.update_state(shares=self.state.shares.add_command(command, ramp_id if command.seconds else None))
 
-    def update_fraction(self):
-        fraction = self.target_fraction
-        if (ramp := self.ramp) and ramp.step_index < ramp.step_count:
-            progress = ramp.step_index / ramp.step_count
-            fraction = ramp.start_fraction + progress * (fraction - ramp.start_fraction)
-        self.update_state(fraction=fraction)
-
-    def replay_ramp_step(self, step_index):
-        """An earlier ramp's step leaves `step_index` unchanged."""
-        ramp = self.ramp
+    def replay_ramp_step(self, ramp_id, step_index):
+        """The step of another ramp leaves `step_index` unchanged."""
+        ramp = self.ramps[ramp_id]
         due_time = ramp.start_time + step_index * ramp.seconds / ramp.step_count / self.time_scale
         is_due = self.entry_time >= due_time - self.clock_skew_seconds
         is_next = step_index - ramp.step_index in (0, 1)
         self.check_promise("ramp_gradual", is_due and is_next, self.entry_time, due_time, step_index)
-        self.ramp = ramp._replace(step_index=step_index)
+        self.ramps[ramp_id] = ramp._replace(step_index=step_index)
+        self.update_state(shares=self.state.shares.advance_ramp(ramp_id, step_index / ramp.step_count))
+
+    def has_trained_weights(self, step):
+        return (
+            step[2].hex() == self.candidate_digest
+            if self.candidate_digest
+            else self.has_weights(step, self.version)
+        )
 
     def has_weights(self, step, source_version):
         """The log does not state the digest of version 0."""
@@ -280,8 +362,22 @@ class Log(Findings):
         candidate_digest = self.candidate_digest or self.policy_digests.get(self.version)
         self.add_version(step)
         self.candidate_digest = None if candidate_digest == step[2].hex() else candidate_digest
+        previous = self.state.stable_policy
+        keeps_digest = bool(previous) and self.policy_digests[previous.version] == step[2].hex()
+        keeps_canary_fraction = not previous or previous.canary_fraction == policy.canary_fraction
+        value = Promotion(step[2].hex(), policy.canary_fraction, keeps_digest, keeps_canary_fraction)
+        self.add_change("rollout", "promote", value=value)
         self.update_state(stable_policy=policy)
-        self.add_change("rollout", "promote", value=(step[2].hex(), policy.canary_fraction))
+
+    def replay_restore(self, source_version, step):
+        """By "Backup and restore" in docs/recovery.md."""
+        is_raised = step[0] >= max(self.version + RESTORE_VERSION_GAP, MIN_RESTORED_VERSION)
+        has_weights = self.has_trained_weights(step) or source_version == self.planned_source_version
+        self.check_promise("restore_continues", is_raised and has_weights, step[0])
+        self.lost_versions.append(range(self.version + 1, step[0]))
+        self.replay_rollback(source_version, step)
+        shares = self.state.shares.add_command(ShareCommand(0.0))
+        self.update_state(shares=shares, roles=State().roles, replica_phases={})
 
     def replay_rollback(self, source_version, step):
         self.check_promise("rollback_restores", self.has_weights(step, source_version), step[0])
@@ -290,7 +386,7 @@ class Log(Findings):
         policy = self.state.stable_policy
         if policy and source_version < policy.source_version:
             policy = policy._replace(version=self.version, source_version=source_version)
-        self.update_state(rollback_version=self.version, stable_policy=policy)
+        self.update_state(rollback_version=self.version, rollback_time=self.entry_time, stable_policy=policy)
         if source_version == self.planned_source_version:
             self.automatic_rollback_version, self.planned_source_version = self.version, None
 
@@ -346,6 +442,7 @@ class Log(Findings):
             is_due = self.resume_round is not None and self.next_round >= self.resume_round
             self.check_promise("lasting_pause", is_due, self.next_round, self.resume_round)
             self.check_promise("rollback_restores", self.planned_source_version is None, self.next_round)
+        self.reason = reason
         self.is_paused, self.resume_round = bool(reason), plan[3] if plan and reason else None
         self.add_change("training", "pause", value=self.is_paused)
 
@@ -353,7 +450,9 @@ class Log(Findings):
         self.check_promise("total_order", step[0] > self.version, step[0], self.version)
         self.version, self.policy_digests[step[0]], self.candidate_digest = step[0], step[2].hex(), None
         min_base_version = self.version - (0 if is_invalidation else self.config["max_version_lag"])
-        self.update_state(min_base_version=max(self.state.min_base_version, min_base_version))
+        self.update_state(
+            version=self.version, min_base_version=max(self.state.min_base_version, min_base_version)
+        )
 
     def replay_manifest(self, records, version):
         """Return the number of applied submissions."""

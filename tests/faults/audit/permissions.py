@@ -4,6 +4,7 @@ import hashlib
 import math
 from collections import defaultdict
 from functools import cache
+from typing import NamedTuple
 
 from tests.faults.audit.log import DEFAULT_LEASE_SECONDS, REVOKED
 from tests.faults.audit.records import DEVICE_LEASE_SECONDS, DEVICE_PREFIX, HOSTILE_PREFIX
@@ -21,8 +22,9 @@ def compute_rollout_rank(key, name):
     return int.from_bytes(digest, "little") / 2**64
 
 
-def is_permitted(state, name):
-    return name not in state.revoked_names and compute_rollout_rank(state.rollout_key, name) < state.fraction
+def is_permitted(state, name, after_ramps=False):
+    fraction = state.shares.get_fractions(state.labels.get(name, frozenset()))[after_ramps]
+    return name not in state.revoked_names and compute_rollout_rank(state.rollout_key, name) < fraction
 
 
 def get_stable_version(state, name):
@@ -40,7 +42,7 @@ def list_permissions(state, name, lacks_stable_support):
     return [False, is_permitted(state, name)]
 
 
-def check_reply(log, states, name, seen_version, lacks_stable_support, fields, is_poll):
+def check_reply(log, states, name, time, seen_version, lacks_stable_support, fields, is_poll):
     """Some head between the request and the reply must explain each field."""
     may_act, is_rolled_back, lease_seconds, stable_version = fields
     is_possible = any(
@@ -48,7 +50,7 @@ def check_reply(log, states, name, seen_version, lacks_stable_support, fields, i
         and is_rolled_back == (state.rollback_version > seen_version)
         for state in states
     )
-    log.check_promise("permission_committed", is_possible, name, states[0].round_count, fields)
+    log.check_promise("permission_committed", is_possible, name, time, fields)
     if may_act and lease_seconds is not None:
         max_seconds = max(state.lease_seconds for state in states)
         # A fetch without sections gets the default lease.
@@ -56,7 +58,7 @@ def check_reply(log, states, name, seen_version, lacks_stable_support, fields, i
         log.check_promise("lease_duration", lease_seconds <= max_seconds or is_default, name, lease_seconds)
     if stable_version is not None:
         is_possible = any(stable_version == get_stable_version(state, name) for state in states)
-        log.check_promise("stable_policy", is_possible, name, states[0].round_count, stable_version)
+        log.check_promise("stable_policy", is_possible, name, time, stable_version)
 
 
 class Lease:
@@ -73,10 +75,23 @@ class Lease:
             self.renewal_time, self.expiry_time = send_time, send_time + seconds
 
 
+class Activity(NamedTuple):
+    periods: list
+    """The (name, start time, end time) of each period in which a device acted."""
+    exchanges: dict
+    """By name: the times of each served request and of its reply."""
+
+
 def check_permissions(log, events):
-    """Return the (name, start time, end time) of each period in which an agent acted."""
     requests, leases, start_times, periods = {}, defaultdict(Lease), {}, []
-    follows_key = {}
+    follows_key, exchanges = {}, defaultdict(list)
+
+    def end_period(name, time):
+        expiry_time = leases[name].expiry_time
+        periods.append(
+            (name, start_times.pop(name), time if expiry_time == -math.inf else min(time, expiry_time))
+        )
+
     for kind, time, name, *fields in events:
         lease = leases[name]
         if kind == "request":
@@ -92,19 +107,27 @@ def check_permissions(log, events):
             start_times.setdefault(name, time)
             log.check_promise("permission_leased", time < lease.expiry_time, name, time)
         elif kind == "permission" and name in start_times:
-            periods.append((name, start_times.pop(name), time))
+            end_period(name, time)
             log.counts["stops" if lease.expiry_time == -math.inf else "expiries and restarts"] += 1
+        elif kind == "action" and fields[0] is not None:
+            log.check_promise("permission_leased", time < lease.expiry_time, name, time)
+        elif kind == "reboot":
+            lease.add_stop(time)
         elif kind in ("reply", "poll", "refusal"):
             send_time, seen_version, target_version, lacks_stable_support = requests[name, fields[0]]
-            states = log.list_states(send_time, time)
-            if states[0].replacement_count:
+            states = log.list_states(send_time, time) if log.covers_period(send_time, time) else []
+            if states and states[0].replacement_count:
                 follows_key[name] = True
             if kind == "refusal":
-                add_refusal(log, lease, states[-1], name, time, *fields[1:])
+                add_refusal(log, lease, states, name, time, *fields[1:])
                 continue
             outcomes, part = ((), None) if kind == "poll" else fields[2:4]
             may_act, is_rolled_back, lease_seconds, _ = fields = fields[-4:]
-            check_reply(log, states, name, seen_version, lacks_stable_support, fields, kind == "poll")
+            exchanges[name].append((send_time, time))
+            if states:
+                check_reply(
+                    log, states, name, time, seen_version, lacks_stable_support, fields, kind == "poll"
+                )
             names_head = part and (target_version == 0 or target_version != part[0])
             if any(code == REVOKED for _, code, _ in outcomes):
                 lease.add_stop(math.inf)
@@ -115,13 +138,16 @@ def check_permissions(log, events):
                 seconds = DEVICE_LEASE_SECONDS if is_device else lease_seconds / log.time_scale
                 lease.add_renewal(send_time, seconds)
     check_key_following(log, follows_key)
-    return periods + [(name, time, math.inf) for name, time in start_times.items()]
+    for name in list(start_times):
+        end_period(name, math.inf)
+    return Activity(periods, exchanges)
 
 
-def add_refusal(log, lease, last_state, name, time, reason, is_stop):
+def add_refusal(log, lease, states, name, time, reason, is_stop):
     """The stop of a replica without a quorum may be outdated."""
     if reason == REVOKED_REFUSAL:
-        log.check_promise("permission_committed", name in last_state.revoked_names, name, time)
+        if states:
+            log.check_promise("permission_committed", name in states[-1].revoked_names, name, time)
         lease.add_stop(math.inf)
     elif is_stop:
         lease.add_stop(time)

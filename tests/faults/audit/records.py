@@ -24,6 +24,10 @@ def read_entries(path):
         return [data for (data,) in database.execute("SELECT data FROM entries ORDER BY entry_index")]
 
 
+def read_records(path):
+    return list(map(json.decode, path.read_bytes().splitlines()))
+
+
 class EventFiles:
     """The events of a history directory. Each iteration reads the files again."""
 
@@ -44,6 +48,12 @@ class Findings:
         self.checked_counts[promise] += 1
         if not is_kept:
             self.violations[promise].append(repr(details))
+
+    def add_findings(self, other):
+        self.checked_counts += other.checked_counts
+        self.counts += other.counts
+        for promise, details in other.violations.items():
+            self.violations[promise] = list(dict.fromkeys(self.violations[promise] + details))
 
     def create_report(self):
         return {

@@ -28,6 +28,7 @@ from tests.faults.audit.checker import audit_history
 from tests.faults.audit.log import NEUTRAL_KINDS, Log
 from tests.history.records import (
     DIGEST,
+    EXPIRY_CODE_CASES,
     OTHER_DIGEST,
     WITHHELD_LEASE_CASES,
     create_record,
@@ -269,8 +270,8 @@ def test_every_entry_type_is_modelled_or_listed_as_neutral():
         Log(FIRST_KEY).replay_entry("new", [])
 
 
-def test_command_for_a_label_is_refused_and_not_skipped(record):
-    record.add_entry(5, entries.RolloutCommand(entries.Ramp({"site": "north"}, 0.0, False, 0, b"id"), ""))
+def test_label_shares_without_their_command_are_refused_and_not_skipped(record):
+    record.add_entry(5, Rollout(b"key", 1.0, (entries.LabelShare({"site": "north"}, 0.0),)))
     with pytest.raises(ValueError, match="does not model label_shares"):
         record.list_violations()
 
@@ -474,6 +475,16 @@ def test_expiry_is_accepted_only_from_its_first_round(
 def test_age_excuses_no_other_answer(sequence, code, base_version, digest, expected):
     record = create_aged_record(1100, (1, 4098, 8196, 8197, 8198))
     record.add_outcome(20, sequence, code, base_version, digest)
+    assert record.list_violations() == expected
+
+
+@pytest.mark.parametrize(*EXPIRY_CODE_CASES)
+def test_code_of_an_expired_submission_follows_its_request(log_format, accepts_expired, code, expected):
+    record = create_aged_record(1100)
+    record.add_entry(10, entries.FormatUpgrade(log_format))
+    record.add_round(11)
+    record.add_outcome(20, 3, code, 0)
+    record.events[-2].accepts_expired = accepts_expired
     assert record.list_violations() == expected
 
 

@@ -53,6 +53,10 @@ class PayloadView(Struct):
     """When the last request was sent whose reply had neither a terminal outcome nor `UNKNOWN` for it."""
     unknown_exchanges: list[tuple[float, float]] = []
     """The times of the request and of the reply, for each `UNKNOWN`."""
+    last_accepting_stale_time: float = -math.inf
+    """When the last submission with `accepts_expired` was sent that got `STALE`."""
+    has_unaccepted_expiry: bool = False
+    """True if a submission without `accepts_expired` got `EXPIRED`."""
 
 
 class _HostTimeline:
@@ -200,6 +204,10 @@ class ClientView:
                 if code == OutcomeCode.APPLIED:
                     timeline.observation_times.append(reply.time)
                     timeline.observed_versions.append(value)
+                elif code == OutcomeCode.EXPIRED and request.accepts_expired is False:
+                    payload.has_unaccepted_expiry = True
+                elif code == OutcomeCode.STALE and request.accepts_expired:
+                    payload.last_accepting_stale_time = max(payload.last_accepting_stale_time, request.time)
             elif code == OutcomeCode.UNKNOWN:
                 payload.unknown_exchanges.append((request.time, reply.time))
             else:

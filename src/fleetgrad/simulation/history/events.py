@@ -42,6 +42,8 @@ class RequestSent(Event, tag="request"):
     """(sequence, digest) pairs."""
     lacks_stable_support: bool | None = None
     """True if it gets no lease in the stable group. None in histories of releases before 0.9.0."""
+    accepts_expired: bool | None = None
+    """As in `Request`. None in histories of releases before 0.9.0."""
 
 
 class ReplyReceived(Event, tag="reply"):

@@ -12,6 +12,7 @@ from fleetgrad.coordinator.entries import (
     GENESIS_PARENT_HASH,
     Enrolment,
     Entry,
+    FormatUpgrade,
     Genesis,
     JobUpdate,
     OperatorPause,
@@ -59,6 +60,8 @@ class LogView:
         self._decisions: dict[tuple[str, int], _Decision] = {}
         self._expiry = ExpiryModel()
         self._highest_stale_version = -1
+        self._format_3_time = math.inf
+        """Until then, a replica of release 0.8.0 can answer `STALE` instead of `EXPIRED`."""
         self._window_first_rounds = [0]
         self._first_open_round = 0
         self._last_used_windows: dict[str, int] = {}
@@ -108,6 +111,8 @@ class LogView:
                 self._rollback_version = step.version
             case Round() as body:
                 self._add_round(body)
+        if isinstance(entry.body, Genesis | FormatUpgrade) and entry.body.log_format >= 3:
+            self._format_3_time = min(self._format_3_time, entry.unix_time)
         if entry.step is not None:
             self._add_version(entry.step)
         if isinstance(entry.body, Round):
@@ -215,7 +220,10 @@ class LogView:
             codes = [OutcomeCode.REVOKED] if agent in self._revoked_agents else []
             if payload.base_version is not None:
                 if payload.base_version <= self._highest_stale_version:
-                    codes += [OutcomeCode.STALE, OutcomeCode.EXPIRED]
+                    if payload.last_accepting_stale_time < self._format_3_time + clock_skew_seconds:
+                        codes.append(OutcomeCode.STALE)
+                    if not payload.has_unaccepted_expiry:
+                        codes.append(OutcomeCode.EXPIRED)
                 if decision is None or decision.digest != digest:
                     codes.append(OutcomeCode.CONFLICT)
             for outcome in ((code, 0) for code in codes):

@@ -66,6 +66,7 @@ class EventListener(AgentListener):
                 else None,
                 tuple((query.sequence, query.digest.hex()) for query in request.queries),
                 _lacks_stable_support(request),
+                request.accepts_expired,
             )
         )
 
