@@ -1,4 +1,4 @@
-"""Checks the weights on which devices act, by "Stable policy" in docs/protocol.md, and the C client's results."""
+"""Checks the weights on which devices act, by "Stable policy" in docs/protocol.md, and the C client."""
 
 from collections import Counter, defaultdict
 

@@ -302,7 +302,7 @@ class Log(Findings):
         self.update_state(replica_phases=phases)
 
     def replay_rollout(self, key, fraction, label_shares=(), reason="", ramps=(), is_ramp_step=False):
-        """The entry's shares are not trusted. It only says which command it commits, or which ramp advances."""
+        """The entry's shares are not trusted. It only identifies its command, or the ramp that advances."""
         self.reason, ramps = reason, {ramp[4]: ramp for ramp in ramps if ramp[3]}
         if is_ramp_step:
             for ramp_id in self.listed_ramp_ids:

@@ -97,6 +97,8 @@ class PythonDevice(Device):
             send_time = self.send_times[event.counter]
             if send_time >= self.status["served_time"]:
                 self.status |= {"served_time": send_time, "may_act": event.may_act}
+        elif kind == "policy":
+            self.status["version"] = event.version
         self.write_event(event)
 
     def apply_settings(self, settings):

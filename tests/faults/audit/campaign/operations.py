@@ -1,4 +1,4 @@
-"""Procedures of the manual that take several steps. At most one runs at a time, beside commands and faults."""
+"""The procedures of the manual that take several steps. One runs at a time, beside commands and faults."""
 
 import contextlib
 import shutil
@@ -93,7 +93,7 @@ def add_replica(campaign, rng):
         name = system.complete_command(*arguments, interruption=draw_interruption(rng))["name"]
         with campaign.fault_lock:
             system.start_replica(name)
-        system.wait_for_replicas()
+        system.wait_for_votes()
 
 
 def remove_replica(campaign, rng):
@@ -142,7 +142,7 @@ def replace_disk(campaign, rng):
     """The replica with the oldest disk returns with an earlier image of it, or with an empty one."""
     system = campaign.system
     with campaign.fault_lock:
-        system.wait_for_replicas()
+        system.wait_for_votes()
         name = next(iter(system.replica_hosts))
         directory = system.cluster_directory / name
         image_path = rng.choice([None, *campaign.disk_images.get(directory, []) * 2])
@@ -151,7 +151,7 @@ def replace_disk(campaign, rng):
             shutil.rmtree(directory / "data")
             if image_path:
                 copy_directory(image_path, directory / "data")
-        system.wait_for_replicas()
+        system.wait_for_votes()
 
 
 def advance_rounds(campaign, round_count):

@@ -74,9 +74,10 @@ FEATURES = {
     "pruning": ({commands.draw_rollback: 1, commands.draw_promotion: 1}, {operations.prune_history: 4}),
 }
 """The weights of each feature's commands, and of its operations."""
-FAVOURED_FEATURE_COUNT, OTHER_FEATURE_WEIGHT = 2, 0.08
+FAVOURED_FEATURE_COUNT, OTHER_FEATURE_WEIGHT = 2, 0.05
 STEP_WEIGHT_WITHOUT_OPERATION = 6
-FAULT_PROBABILITY, DEVICE_FAULT_PROBABILITY, CONVERGENCE_PROBABILITY = 0.25, 0.6, 0.15
+FAULT_PROBABILITY, DEVICE_FAULT_PROBABILITY, CONVERGENCE_PROBABILITY = 0.2, 0.5, 0.1
+COMMANDS_PER_OPERATOR = 4
 COMMANDS_WITH_REASON = {("rollout", word) for word in ("set", "promote", "canary")} | {
     *(("training", word) for word in ("rollback", "update", "pause")),
     *(("agents", word) for word in ("revoke", "quarantine", "release")),
@@ -150,6 +151,8 @@ class Campaign:
 
     def run_commands(self, rng, weights, count):
         for _ in range(count):
+            if rng.random() < DEVICE_FAULT_PROBABILITY:
+                self.inject_device_fault(self.fork_rng(rng))
             time.sleep(rng.uniform(0, 0.2))
             self.run_command(self.fork_rng(rng), draw_weighted(rng, weights))
 
@@ -167,29 +170,28 @@ class Campaign:
     def inject_device_fault(self, rng):
         """Offline devices stay so until a later fault or `wait_for_convergence` reconnects them."""
         names = self.list_target_names()
-        selected_names = rng.sample(names, rng.randint(2, len(names) // 2))
+        selected_names = rng.sample(names, rng.randint(2, len(names) // 3))
         count_keys = rng.choice(
             [[], [], [], ["restart_count"], ["reboot_count"], ["reboot_count", "erase_count"]]
         )
         is_online = rng.random() < 0.3
         self.system.print_progress(f"  devices: {is_online=} {count_keys} {selected_names}")
-        self.system.update_devices(rng.sample(names, len(names) // 2), is_online=True)
+        self.system.update_devices(rng.sample(names, len(names) // 3), is_online=True)
         self.system.update_devices(selected_names, *count_keys, is_online=is_online)
 
     def run_step(self, index):
         rng = self.fork_rng(self.rng)
-        operation, operator_count = draw_weighted(rng, self.operation_weights), rng.choice([1, 1, 2, 3])
+        operation, operator_count = draw_weighted(rng, self.operation_weights), rng.choice([1, 2, 2, 3])
+        operator_count = 1 if operation else operator_count
         self.system.print_progress(f"step {index}: {operation.__name__ if operation else 'commands'}")
-        if rng.random() < DEVICE_FAULT_PROBABILITY:
-            self.inject_device_fault(self.fork_rng(rng))
         if operation is operations.take_over:
             self.confirm_changes()
             operation(self, self.fork_rng(rng))
-            self.versions = [self.system.get_status()["version"], *self.versions]
             self.wait_for_convergence()
             return
         tasks = [
-            (self.run_commands, self.fork_rng(rng), self.command_weights, 3) for _ in range(operator_count)
+            (self.run_commands, self.fork_rng(rng), self.command_weights, COMMANDS_PER_OPERATOR)
+            for _ in range(operator_count)
         ]
         tasks += [(operation, self, self.fork_rng(rng))] * bool(operation)
         tasks += [(self.inject_fault, self.fork_rng(rng))] * (has_fault := rng.random() < FAULT_PROBABILITY)
@@ -198,7 +200,7 @@ class Campaign:
             raise error
         if has_fault or operation:
             self.system.wait_for_replicas()
-        self.versions = sorted({*self.versions, self.system.get_status()["version"]})
+        self.versions = sorted({*self.versions, self.system.read_device_version()})
         if rng.random() < CONVERGENCE_PROBABILITY:
             self.wait_for_convergence()
 
@@ -214,6 +216,7 @@ class Campaign:
         self.confirm_changes()
         devices = system.complete_command("agents", "list", "--limit", 1000)
         first_version, start_time = system.get_status()["version"], time.time()
+        self.versions = sorted({*self.versions, first_version})
         hosts = list(system.replica_hosts.values())
 
         def list_pending_devices():
@@ -221,11 +224,12 @@ class Campaign:
             return list_unconverged_devices(devices, statuses, self.device_hosts, hosts, start_time)
 
         def list_pauses():
-            status = system.get_status()
-            if "rollback" in status["pause_reason"]:
+            if system.read_device_version() > first_version:
+                return []
+            time.sleep(2)
+            if "rollback" in (pause_reason := system.get_status()["pause_reason"]):
                 self.confirm_changes()
-            self.versions = sorted({*self.versions, status["version"]})
-            return [status["pause_reason"]] * (status["version"] <= first_version)
+            return [pause_reason]
 
         system.wait_until_empty("device_converges", list_pending_devices)
         system.wait_until_empty("training_continues", list_pauses)

@@ -174,15 +174,20 @@ class System:
         return False
 
     def wait_for_replicas(self):
-        def list_unready_replicas():
-            if not all(map(self.is_ready, self.replica_hosts)) and time.monotonic() < deadline:
-                return ["not ready"]
-            replicas = (self.run_command("cluster", "status")["output"] or {}).get("replicas", [])
-            ready_names = {r["name"] for r in replicas if (r["state"], r["phase"]) == ("serving", "active")}
-            return [] if ready_names == set(self.replica_hosts) else replicas or ["no status"]
+        self.wait_until_empty(
+            "replica_recovers", lambda: [name for name in self.replica_hosts if not self.is_ready(name)]
+        )
 
-        deadline = time.monotonic() + self.timeout_seconds / 2
-        self.wait_until_empty("replica_recovers", list_unready_replicas)
+    def wait_for_votes(self):
+        """A replica is ready before its addition or its rejoin has ended."""
+
+        def list_inactive_replicas():
+            replicas = (self.run_command("cluster", "status")["output"] or {}).get("replicas", [])
+            names = {r["name"] for r in replicas if (r["state"], r["phase"]) == ("serving", "active")}
+            return [] if names == set(self.replica_hosts) else replicas or ["no status"]
+
+        self.wait_for_replicas()
+        self.wait_until_empty("replica_recovers", list_inactive_replicas)
 
     def start_firmware(self):
         checkout, build_directory = self.checkout or Path(__file__).parents[4], self.directory / "c-client"
@@ -213,6 +218,10 @@ class System:
             raise RuntimeError(f"the firmware has exited; read {self.directory / 'firmware.log'}")
         path = self.directory / "device-status.json"
         return json.loads(path.read_text()) if path.exists() else {}
+
+    def read_device_version(self):
+        """It costs far less than `cluster status`."""
+        return max((status.get("version", 0) for status in self.read_device_statuses().values()), default=0)
 
     def export_logs(self):
         """End an epoch, which is the part of the history that one cluster's log explains."""
