@@ -25,7 +25,7 @@ READ_COMMANDS = {
     *(("training", word) for word in ("coverage", "audit")),
     *(("versions", word) for word in ("list", "verify")),
     ("operators", "list"),
-    ("keys", "show"),
+    *(("keys", word) for word in ("show", "update-files")),
     ("cluster", "status"),
 }
 PROCEDURE_GROUPS = ("cluster", "backup", "repository")

@@ -116,7 +116,8 @@ def draw_token_replacement(campaign, rng):
 
 
 def draw_rollout_read(campaign, rng):
-    return ["rollout", *rng.choice([["show"], ["show"], ["devices"], ["devices", "--unstopped"]])], {}
+    wait_command = ["show", "--wait", 0.95, "--timeout-seconds", 1]
+    return ["rollout", *rng.choice([["show"], wait_command, ["devices"], ["devices", "--unstopped"]])], {}
 
 
 def draw_other_read(campaign, rng):

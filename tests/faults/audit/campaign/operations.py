@@ -10,6 +10,7 @@ from tests.faults.audit.campaign import faults
 from tests.faults.audit.campaign.commands import BATCH_SIZE, draw_labels, draw_names, write_table
 from tests.faults.audit.campaign.system import ROUND_SECONDS
 
+BASE_PORT = 7400
 PRUNING_ROUND_COUNT = 2100
 """An archive with a retention then prunes its first partition."""
 
@@ -63,6 +64,14 @@ def replace_server_key(campaign, rng):
     campaign.system.complete_command("keys", "replace", *options, interruption=draw_interruption(rng))
 
 
+def update_provisioning_files(campaign, rng):
+    system, names = campaign.system, draw_names(campaign, rng, 6)
+    system.complete_command(
+        "keys", "update-files", *(system.device_settings[name]["provisioning_path"] for name in names)
+    )
+    system.update_devices(names, "restart_count")
+
+
 def restart_replicas(campaign):
     system = campaign.system
     for name in sorted(system.replica_hosts):
@@ -112,8 +121,10 @@ def remove_replica(campaign, rng):
 
 
 def replace_replica(campaign, rng):
-    add_replica(campaign, rng)
-    remove_replica(campaign, rng)
+    for _ in range(rng.choice([1, 2])):
+        add_replica(campaign, rng)
+        remove_replica(campaign, rng)
+        take_disk_images(campaign, rng)
 
 
 def copy_directory(source, destination):
@@ -145,7 +156,8 @@ def replace_disk(campaign, rng):
         system.wait_for_votes()
         name = next(iter(system.replica_hosts))
         directory = system.cluster_directory / name
-        image_path = rng.choice([None, *campaign.disk_images.get(directory, []) * 2])
+        image_paths = campaign.disk_images.get(directory, [None])
+        image_path = rng.choice([None, image_paths[-1], *image_paths[:1] * 3])
         system.print_progress(f"  {name} gets the disk {image_path and image_path.name}")
         with faults.kill_replicas(system, [name]):
             shutil.rmtree(directory / "data")
@@ -188,12 +200,25 @@ def verify_repository(campaign, rng):
     return campaign.system.complete_command("repository", "verify", campaign.repository_path, *options)
 
 
+def lose_repository(campaign):
+    campaign.repository_path.rename(campaign.repository_path.with_suffix(".lost"))
+    campaign.restore_sources.clear()
+
+
 def move_repository(campaign, rng):
-    system = campaign.system
-    path = system.directory / system.create_name("repository")
-    system.complete_command("repository", "init", path, interruption=draw_interruption(rng))
-    campaign.restore_sources.append(campaign.repository_path)
-    with campaign.fault_lock:
+    """The current one may be lost, unless it has the only copy of pruned rounds."""
+    system, is_lost = campaign.system, rng.random() < 0.3 and not campaign.has_retention
+    path, interruption = system.directory / system.create_name("repository"), draw_interruption(rng)
+    if is_lost:
+        with campaign.fault_lock:
+            lose_repository(campaign)
+            system.complete_command(
+                "repository", "init", path, "--abandon-current", interruption=interruption
+            )
+            campaign.repository_path = path
+    else:
+        system.complete_command("repository", "init", path, interruption=interruption)
+        campaign.restore_sources.append(campaign.repository_path)
         campaign.repository_path = path
 
 
@@ -202,11 +227,12 @@ def create_backup(campaign, rng):
     path = system.directory / f"backup-of-{system.cluster_directory.name}"
     system.complete_command("backup", "create", path, interruption=draw_interruption(rng))
     campaign.restore_sources.append(path)
+    return path
 
 
-def run_restore(campaign, rng, *options):
+def run_restore(campaign, rng, *options, source=None):
     system = campaign.system
-    source = rng.choice([campaign.repository_path, *campaign.restore_sources[-1:]])
+    source = source or rng.choice([campaign.repository_path, *campaign.restore_sources[-1:]])
     directory = system.directory / system.create_name("cluster")
     arguments = ["backup", "restore", source, "--recovery-key", campaign.recovery_key_path, *options]
     system.complete_command(*arguments, directory=directory, interruption=draw_interruption(rng))
@@ -223,9 +249,9 @@ def take_over(campaign, rng):
     system.export_logs()
     hosts, old_names = list(system.replica_hosts.values()), list(system.replica_hosts)
     options = ["--take-over"]
-    if len(hosts) == 4 or rng.random() < 0.5:
+    if len(hosts) == 4 or rng.random() < 0.7:
         hosts = [*rng.sample(hosts, 2), system.allocate_host()]
-        options += ["--hosts", ",".join(hosts), "--base-port", 7400]
+        options += ["--hosts", ",".join(hosts), "--base-port", BASE_PORT]
     is_lost, lacks_repository = rng.choice([(False, False), (True, False), (True, True)])
     if is_lost:
         with (
@@ -244,6 +270,28 @@ def take_over(campaign, rng):
         system.run_command("training", "pause", is_fenced=True)
         for name in old_names:
             system.discard_replica(name)
+    start_restored_cluster(campaign, rng, directory)
+
+
+def fork_cluster(campaign, rng):
+    """The cluster and its repository are lost just after a backup. A backup lacks pruned rounds."""
+    system = campaign.system
+    if campaign.has_retention or not system.has_option("backup", "restore", "--fork"):
+        return
+    system.export_logs()
+    backup_path, hosts = create_backup(campaign, rng), list(system.replica_hosts.values())[:3]
+    for name in list(system.replica_hosts):
+        system.discard_replica(name)
+    lose_repository(campaign)
+    campaign.repository_path = system.directory / system.create_name("repository")
+    options = ["--repository", campaign.repository_path, "--hosts", ",".join(hosts), "--base-port", BASE_PORT]
+    directory = run_restore(campaign, rng, "--fork", *options, source=backup_path)
+    campaign.recovery_key_path = directory / "authority/recovery.key"
+    start_restored_cluster(campaign, rng, directory)
+
+
+def start_restored_cluster(campaign, rng, directory):
+    system = campaign.system
     system.append_record("restores.jsonl", {"time": time.time()})
     campaign.restore_sources.clear()
     system.start_cluster(directory)

@@ -49,7 +49,12 @@ FEATURES = {
     ),
     "keys": (
         {commands.draw_operator_revocation: 1, commands.draw_token_replacement: 1},
-        {operations.add_operator: 3, operations.replace_server_key: 2, operations.rotate_certificates: 0.3},
+        {
+            operations.add_operator: 3,
+            operations.replace_server_key: 2,
+            operations.update_provisioning_files: 1,
+            operations.rotate_certificates: 0.3,
+        },
     ),
     "membership": (
         {},
@@ -57,14 +62,15 @@ FEATURES = {
             operations.replace_replica: 4,
             operations.add_replica: 0.5,
             operations.remove_replica: 0.5,
-            operations.take_disk_images: 2,
-            operations.replace_disk: 2,
+            operations.take_disk_images: 0.5,
+            operations.replace_disk: 3,
         },
     ),
     "restores": (
         {},
         {
-            operations.take_over: 2,
+            operations.take_over: 3,
+            operations.fork_cluster: 1,
             operations.create_backup: 1,
             operations.move_repository: 1,
             operations.rehearse_restore: 0.5,
@@ -123,6 +129,7 @@ class Campaign:
         directory, hosts = system.directory / "cluster", [system.allocate_host() for _ in range(3)]
         options = ["--scenario", JOB_PATH, "--hosts", ",".join(hosts), "--repository", self.repository_path]
         options += ["--retention-days", 0, "--trust-directory-repository"] * self.has_retention
+        options += ["--gateway-workers", rng.choice([1, 1, 1, 2])]
         firmware = self.pool.submit(system.start_firmware)
         system.complete_command("cluster", "init", *options, directory=directory)
         system.start_cluster(directory)
@@ -184,7 +191,7 @@ class Campaign:
         operation, operator_count = draw_weighted(rng, self.operation_weights), rng.choice([1, 2, 2, 3])
         operator_count = 1 if operation else operator_count
         self.system.print_progress(f"step {index}: {operation.__name__ if operation else 'commands'}")
-        if operation is operations.take_over:
+        if operation in (operations.take_over, operations.fork_cluster):
             self.confirm_changes()
             operation(self, self.fork_rng(rng))
             self.wait_for_convergence()

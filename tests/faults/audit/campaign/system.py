@@ -113,6 +113,11 @@ class System:
         self.wait_until_empty("command_completes", list_errors)
         return records[-1]["output"]
 
+    def has_option(self, *words):
+        """The last of `words` is the option, which an earlier release may lack."""
+        command = [self.python, "-m", "fleetgrad", *words[:-1], "--help"]
+        return words[-1] in subprocess.run(command, capture_output=True, text=True, check=True).stdout
+
     def get_status(self):
         return self.complete_command("cluster", "status")
 
