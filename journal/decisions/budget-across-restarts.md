@@ -11,7 +11,7 @@ some restart loop, and the only safe income is time that has provably passed.
 | **Chosen: a token bucket that is empty at the boot** | The budget holds by construction. The bucket lives in the runtime directory, and fills from the start of process 1, so a process restart costs nothing |
 | A smaller credit | One fetch of one part is 1.6 KB, so a restart every 15 s exceeds 300 KB |
 | The gateway's memory of the device's bytes | Each worker has its own, and none sees lost requests |
-| A preallocated meter file | It helps on a full disk, but not on a read-only one |
+| A preallocated meter file | It helps on a full disk, but not on a read-only one. [Added in 0.9.0](../bugs/agent/review-14-0.8.0-limits-on-an-unwritable-disk.md) |
 | Polls that rely on the wall clock | 108 bytes at each restart is 39 KB an hour at one every 10 s |
 
 The bucket refills by 80% of the budget in 5,100 s, not 3,600, because replies can arrive 1,500 s after their requests.

@@ -211,7 +211,7 @@ def test_budget_holds_through_restarts_on_a_full_disk(byte_budget, uptime_second
     assert min_bytes < device.compute_max_hourly_bytes() <= byte_budget
 
 
-@pytest.mark.parametrize(("byte_budget", "start_seconds"), [(10_000, 1.5 * HOUR), (300_000, 130)])
+@pytest.mark.parametrize(("byte_budget", "start_seconds"), [(10_000, HOUR), (300_000, 70)])
 def test_stop_arrives_after_a_start_on_a_read_only_disk(byte_budget, start_seconds):
     world = World(SMALL_SPEC)
     device = Controller(world, store=FailingStore(), byte_budget=byte_budget)

@@ -48,6 +48,18 @@ def test_short_sessions_resume_after_an_outage(byte_budget):
     assert device.agent.policy.version >= world.version - 1
 
 
+@pytest.mark.parametrize("session_count", [100, 150, 400])
+def test_long_outage_delays_short_sessions_by_less_than_a_day(session_count):
+    """budget-1."""
+    world = World(SMALL_SPEC, round_seconds=3000)
+    device = Controller(world, get_unix_time=lambda: world.now)
+    run_sessions(device, 2, 10, HOUR)
+    world.dead_replicas = {0, 1, 2}
+    run_sessions(device, session_count, 10, HOUR)
+    world.dead_replicas = set()
+    assert all(run_sessions(device, 24, 10, HOUR)[-5:]) and may_act(device)
+
+
 @pytest.mark.parametrize("clock_step_seconds", [0, -HOUR, 900, 2 * HOUR])
 def test_budget_holds_if_the_wall_clock_jumps_at_each_restart(clock_step_seconds):
     world, offset = World(), 0

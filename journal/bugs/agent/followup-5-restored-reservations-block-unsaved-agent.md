@@ -23,3 +23,5 @@ Without restored reservations, the credit exceeds it as before (recorded-18): a 
 **Test.** `test_restored_reservations_do_not_block_the_uptime_share_on_a_full_disk` and `test_budget_holds_if_each_restart_restores_the_same_reservations` in tests/agent/test_budget.py.
 
 **Still open.** The first fetch waits 120 s, or 360 s with a budget of 30,000. `test_restored_reservations_do_not_delay_the_first_fetch_on_a_full_disk` in tests/known_issues/test_clients.py is expected to fail.
+
+**0.9.0** fixes this for a full disk on which the agent has saved before: see [review-14](review-14-0.8.0-limits-on-an-unwritable-disk.md).

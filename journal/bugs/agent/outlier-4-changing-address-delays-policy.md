@@ -16,3 +16,5 @@ Found by a model tester on a live cluster, as a regression of [field-14](field-1
 The fix of field-14 stays, because that delay followed restarts with any address.
 
 **Test.** `test_changing_address_does_not_delay_the_policy_on_a_read_only_disk` in tests/known_issues/test_clients.py is expected to fail.
+
+**0.9.0** fixes this for a full disk on which the agent has saved before: see [review-14](review-14-0.8.0-limits-on-an-unwritable-disk.md).

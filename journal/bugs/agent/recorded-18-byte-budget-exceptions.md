@@ -38,3 +38,5 @@ Assuming a used budget after a start that cannot save would keep the budget, but
 ## Cost
 
 About 2 KB more are reserved for each submission in flight. A process that cannot save downloads at the budget's rate in its first hour, not in a burst.
+
+**0.9.0** fixes this for a full disk on which the agent has saved before: see [review-14](review-14-0.8.0-limits-on-an-unwritable-disk.md).

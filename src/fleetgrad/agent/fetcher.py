@@ -7,7 +7,7 @@ from fleetgrad.agent.downloader import Downloader
 from fleetgrad.agent.link import HEDGE_DELAY_SECONDS
 from fleetgrad.agent.planner import SlotPlanner
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
-from fleetgrad.agent.sender import BUDGET_RETRY_SECONDS, Sender
+from fleetgrad.agent.sender import Sender
 from fleetgrad.agent.update_chain import MAX_ROTATION_COUNT, UpdateChain
 from fleetgrad.protocol.messages import PART_SIZE, Fetch, Reply
 
@@ -137,7 +137,7 @@ class Fetcher:
             fetch.base_version = self._fetch_rotations(fetch.base_version, has_copy, now)
         base = verified if fetch.base_version == verified.version else None
         if not self._send_fetch(fetch, base, has_copy, now):
-            self._refetch_time = now + BUDGET_RETRY_SECONDS
+            self._refetch_time = now + self._sender.fetch_retry_seconds
             return
         self._last_fetch_time = now
         self._refetch_time = now + self._choose_refetch_seconds(predicts_versions)

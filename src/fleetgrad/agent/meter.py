@@ -64,6 +64,10 @@ class ByteMeter:
         """Return the reservations of earlier processes whose replies can arrive after `start_time`."""
         return sum([count for time, count in self._restored_reservations if time > start_time])
 
+    def get_last_reservation_time(self) -> float:
+        """Return the time of the last possible reply to an earlier process."""
+        return max([time for time, count in self._restored_reservations if count], default=-math.inf)
+
     def to_document(self, now: float) -> Document:
         self.get_committed_bytes(now)  # drops expired buckets and reservations
         ages = [[math.floor(now - time), byte_count] for time, byte_count in self._buckets.items()]

@@ -2,6 +2,7 @@
 
 session            counter, cookie, byte meter, lease ID, last head and outbox: before every transmission,
                    except for the few polls that it counts in advance
+session-overlay    the session's counter and meter, while a full disk refuses it: see session_overlay.py
 policy             the policies and a partial download, as differences from a checkpoint: at every version
 checkpoint-0, -1   a whole policy: when those differences have grown, alternately so that a crash keeps one
 stable             the promoted version, its policy, and the base of its download: when one of them changes
@@ -28,8 +29,9 @@ from fleetgrad.agent.meter_copy import MeterCopy
 from fleetgrad.agent.outbox import Outbox
 from fleetgrad.agent.policy_sync import Download, Policy, PolicySync
 from fleetgrad.agent.saved_lease import SavedLease
+from fleetgrad.agent.session_overlay import SessionOverlay
 from fleetgrad.agent.stable_sync import StableSync
-from fleetgrad.agent.store import Document, StateStore
+from fleetgrad.agent.store import Document, PreallocatingStore, StateStore
 from fleetgrad.agent.unsaved_allowance import UnsavedAllowance
 from fleetgrad.agent.update_chain import UpdateChain
 from fleetgrad.policy.update_codec import decode_update, encode_update
@@ -69,6 +71,7 @@ class Persistence:
         self._saved_lease = None if boot_store is None else SavedLease(boot_store)
         self._channel = channel
         self._meter_copy = MeterCopy(store, channel.meter, allowance.byte_budget)
+        self._overlay = SessionOverlay(store) if isinstance(store, PreallocatingStore) else None
         self._outbox = outbox
         self._sync = sync
         self._stable = stable
@@ -100,6 +103,7 @@ class Persistence:
 
     def restore_state(self, now: float) -> None:
         if session := self._store.read("session"):
+            session = self._overlay.apply_to_session(session) if self._overlay else session
             unix_time = session.get("lease", session).get("unix_time", math.inf)  # nested up to 0.7.0
             elapsed_seconds = max(self._get_unix_time() - unix_time, 0)
             last_reply = session.get("last_reply") if session["owner"] == self._owner else None
@@ -298,7 +302,13 @@ class Persistence:
         }
         if address_list := self._channel.addresses.address_list:
             document["address_list"] = address_list.hex()
+        if self._overlay:
+            document["save_id"] = self._overlay.create_save_id()
         is_saved = self._write_document("session", document)
+        if self._overlay and is_saved:
+            self._overlay.reserve_space()
+        elif self._overlay:
+            is_saved = self._overlay.save_refused_session(document)
         if is_saved:
             self._meter_copy.save_channel(document["channel"], now)
         if is_saved and self._boot_store is not None:

@@ -7,6 +7,7 @@ from collections.abc import Callable
 from fleetgrad import __version__
 from fleetgrad.agent.channel import Channel, Transmission
 from fleetgrad.agent.key_follower import KeyFollower
+from fleetgrad.agent.link import MAX_ROUND_TRIP_SECONDS
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.meter import HOUR_SECONDS
 from fleetgrad.agent.outbox import Outbox
@@ -47,7 +48,10 @@ _MAX_OVERDUE_SHARE = 0.25
 """Of the budget, for the reservations of lost fetches: after a restart they count as used for 85 minutes."""
 _UNCONFIRMED_SHARE = 0.3
 """After a process without a reply. The rest is for the polls that can confirm that the meter has aged."""
+_UNPACED_SPARE_SHARE = 0.5
+"""While this much is spare, `_is_poll_premature` delays no poll."""
 _POLL_RETRY_SECONDS = 10.0
+_UNSAVED_RETRY_SECONDS = 2.0
 _MIN_PART_COUNT = 2
 """An update across a block rotation has two parts, and on a slow link a second round trip makes it stale."""
 
@@ -81,12 +85,19 @@ class Sender:
         self._listener = listener
         self._byte_budget = byte_budget
         self._allowance = allowance
+        self._request_time = -math.inf
         self._submission_bytes = 0
         """Of the requests without a fetch since the last reply to one, and of their replies."""
 
     @property
     def pads_fetches(self) -> bool:
         return self._channel.pads_fetches
+
+    @property
+    def fetch_retry_seconds(self) -> float:
+        """After a fetch that the budget forbids. The allowance of an unsaved meter grows continuously."""
+        is_waiting = self._allowance.is_active and not (self._sync.may_act and self._sync.installed)
+        return _UNSAVED_RETRY_SECONDS if is_waiting else BUDGET_RETRY_SECONDS
 
     @property
     def min_byte_budget(self) -> int:
@@ -97,10 +108,27 @@ class Sender:
         is_poll, meter = budget_share == _POLL_SHARE, self._channel.meter
         if meter.follows_unanswered_process and not is_poll:
             budget_share = min(budget_share, _UNCONFIRMED_SHARE)
-        allowance_bytes = self._allowance.get_spare_bytes(now) - (
-            0 if is_poll else self._channel.max_poll_bytes
-        )
+        elif meter.follows_unanswered_process and self._is_poll_premature(now):
+            return 0
+        allowance_bytes = self._allowance.get_spare_bytes(now)
+        if self._allowance.is_active and not is_poll:
+            poll_seconds = min(max(self._poller.next_send_time - now, 0), self._poller.interval_seconds)
+            refill_bytes = self._allowance.compute_refill_bytes(poll_seconds)
+            allowance_bytes -= max(self._channel.max_poll_bytes - refill_bytes, 0)
         return min(budget_share * self._byte_budget - meter.get_committed_bytes(now), allowance_bytes)
+
+    def _is_poll_premature(self, now: float) -> bool:
+        """Return True if polls at this rate would use up the spare bytes before the meter releases any.
+
+        Without a reply, only uptime ages the meter, so a full one would silence hundreds of short sessions.
+        """
+        meter = self._channel.meter
+        spare_bytes = self._byte_budget - meter.get_committed_bytes(now)
+        if self._poller.has_lease(now) or spare_bytes >= _UNPACED_SPARE_SHARE * self._byte_budget:
+            return False
+        request_time = max(self._request_time, meter.get_last_reservation_time() - MAX_ROUND_TRIP_SECONDS)
+        affordable_bytes = spare_bytes * (now - request_time) / (HOUR_SECONDS + MAX_ROUND_TRIP_SECONDS)
+        return affordable_bytes < self._channel.max_poll_bytes
 
     def count_affordable_padded_fetches(self, now: float) -> int:
         return int(self._get_spare_bytes(_PACING_SHARE, now) / self._channel.padded_exchange_bytes)
@@ -154,6 +182,7 @@ class Sender:
             return
         datagram, number = self._keys.create_request(now)
         self._channel.record_certificate_request(now)
+        self._request_time = now
         self.transmissions.append(
             Transmission(self._channel.addresses.choose_certificate_index(number), datagram)
         )
@@ -254,6 +283,7 @@ class Sender:
             self.is_over_budget = transmission is None
         if transmission is not None:
             self._submission_bytes += submission_bytes
+            self._request_time = now
             self.transmissions.append(transmission)
             self._keys.record_request(self._channel.link, now)
             self._poller.record_request(request, transmission.replica_index, now)

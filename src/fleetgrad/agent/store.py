@@ -1,13 +1,15 @@
 """Durable storage of an agent's state."""
 
 import contextlib
+import errno
 import hashlib
 import json
 import math
 import os
 import time
+from collections.abc import Iterator
 from pathlib import Path
-from typing import Any, Protocol
+from typing import Any, Protocol, runtime_checkable
 
 from fleetgrad.durability import sync_path
 from fleetgrad.errors import FleetgradError
@@ -15,6 +17,7 @@ from fleetgrad.errors import FleetgradError
 STATE_FORMAT_VERSION = 1
 _CHECKSUM_SIZE = 16
 _MAX_WRITE_SECONDS = 30.0
+_SLOT_SIZE, _SLOT_COUNT = 32_768, 2
 
 Document = dict[str, Any]
 
@@ -28,6 +31,19 @@ class StateStore(Protocol):
 
     def read(self, name: str) -> Document | None:
         """Return the document, or None if it is absent or damaged. The agent recovers from either."""
+
+
+@runtime_checkable
+class PreallocatingStore(StateStore, Protocol):
+    """A store that can reserve the space of a document, and replace it there on a full disk."""
+
+    def preallocate(self, name: str) -> None:
+        """Reserve the space unless it exists. Raises OSError."""
+
+    def overwrite(self, name: str, document: Document) -> None:
+        """Like `write`, but within the reserved space."""
+
+    def read_overwritten(self, name: str) -> Document | None: ...
 
 
 def write_private_file(path: Path, data: bytes) -> None:
@@ -72,6 +88,38 @@ class FileStore:
         data = json.dumps([STATE_FORMAT_VERSION, document], separators=(",", ":")).encode()
         write_private_file(self._directory / name, _compute_checksum(data) + data)
 
+    def preallocate(self, name: str) -> None:
+        path = self._directory / name
+        if not path.is_file() or path.stat().st_size != _SLOT_COUNT * _SLOT_SIZE:
+            write_private_file(path, b" " * (_SLOT_COUNT * _SLOT_SIZE))
+
+    def overwrite(self, name: str, document: Document) -> None:
+        """Writes alternate between two slots, so that a power cut keeps the previous document."""
+        number = self._read_latest_slot(name)[0] + 1
+        data = json.dumps([number, document], separators=(",", ":")).encode()
+        data = data.ljust(_SLOT_SIZE - _CHECKSUM_SIZE)
+        if (size := _CHECKSUM_SIZE + len(data)) > _SLOT_SIZE:
+            raise OSError(errno.EFBIG, f"name={name!r} has size={size}, above the reserved {_SLOT_SIZE}")
+        with open(self._directory / name, "r+b") as file:
+            file.seek(number % _SLOT_COUNT * _SLOT_SIZE)
+            file.write(_compute_checksum(data) + data)
+            file.flush()
+            os.fsync(file.fileno())
+
+    def read_overwritten(self, name: str) -> Document | None:
+        try:
+            return self._read_latest_slot(name)[1]
+        except OSError:
+            return None
+
+    def _read_latest_slot(self, name: str) -> tuple[int, Document | None]:
+        content, slots = (self._directory / name).read_bytes(), [(0, None)]
+        for offset in range(0, len(content), _SLOT_SIZE):
+            data = content[offset + _CHECKSUM_SIZE : offset + _SLOT_SIZE]
+            if content[offset : offset + _CHECKSUM_SIZE] == _compute_checksum(data):
+                slots.append(tuple(json.loads(data)))
+        return max(slots, key=lambda slot: slot[0])
+
     def read_change_time(self, name: str) -> int | None:
         """Return the file's `st_ctime_ns`, which no copy preserves, or None if it is unavailable."""
         try:
@@ -115,9 +163,22 @@ class MonitoredFileStore(FileStore):
         self._deadline = math.inf
 
     def write(self, name: str, document: Document) -> None:
+        with self._monitor_write():
+            super().write(name, document)
+
+    def preallocate(self, name: str) -> None:
+        with self._monitor_write():
+            super().preallocate(name)
+
+    def overwrite(self, name: str, document: Document) -> None:
+        with self._monitor_write():
+            super().overwrite(name, document)
+
+    @contextlib.contextmanager
+    def _monitor_write(self) -> Iterator[None]:
         self._deadline = min(self._deadline, time.monotonic() + _MAX_WRITE_SECONDS)
         try:
-            super().write(name, document)
+            yield
         finally:
             if not self.has_timed_out:
                 self.clear_timeout()

@@ -64,6 +64,9 @@ class UnsavedAllowance:
         self._max_bytes = min(self._max_bytes, meter.process_bytes + self._budget_share * self._capacity)
         return self._max_bytes - meter.process_bytes - meter.reserved_bytes
 
+    def compute_refill_bytes(self, seconds: float) -> float:
+        return self._budget_share * self._bytes_per_second * seconds
+
     def record_save(self, is_saved: bool, now: float) -> None:
         """Call it after each attempt to save the meter."""
         new_bytes, self._listed_bytes = (
