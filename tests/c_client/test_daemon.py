@@ -339,7 +339,12 @@ def test_fetch_of_an_unchanged_version_does_not_rewrite_the_policy(device):
 
 
 @pytest.mark.slow
-def test_blocked_write_ends_the_permission(device):
+@pytest.mark.parametrize("has_runtime_directory", [True, False])
+def test_blocked_write_ends_the_permission(device, tmp_path, monkeypatch, has_runtime_directory):
+    if not has_runtime_directory:
+        device.wait_for_daemon_exit()
+        monkeypatch.setenv("FLEETGRAD_RUNTIME_DIRECTORY", str(tmp_path / "absent"))
+        assert fetch_policy(device)["may_act"] and has_permission_file(device)
     device.wait_for_daemon_exit()
     os.mkfifo(device.state_directory / "session.new")  # opening it blocks
     start_time = time.monotonic()

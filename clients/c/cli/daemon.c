@@ -197,19 +197,19 @@ static const char *run_daemon(uint32_t fetch_interval_seconds) {
     return failure;
 }
 
-static void init_daemon(const provisioning *device, bool is_persistent) {
+static void init_daemon(const provisioning *device, const char *state_directory, bool is_persistent) {
     service.device = device;
     service.is_persistent = is_persistent;
     for (size_t index = 0; index < MAX_CONNECTION_COUNT; index++)
         service.connections[index].channel.descriptor = -1;
     set_diagnostic_handler(forward_diagnostic);
     defer_termination_signals();
-    start_watchdog(device);
+    start_watchdog(device, state_directory);
     arm_watchdog();
 }
 
 void run_on_demand_daemon(const provisioning *device, const char *state_directory, int descriptor) {
-    init_daemon(device, false);
+    init_daemon(device, state_directory, false);
     add_connection(descriptor);
     if (!open_store(&service.store, state_directory, device))
         _Exit(EXIT_STATE_LOCKED);
@@ -219,7 +219,7 @@ void run_on_demand_daemon(const provisioning *device, const char *state_director
 
 void run_persistent_daemon(const provisioning *device, const char *state_directory,
                            uint32_t fetch_interval_seconds) {
-    init_daemon(device, true);
+    init_daemon(device, state_directory, true);
     for (bool is_first = true; !open_store(&service.store, state_directory, device); is_first = false) {
         if (is_first)
             report_warning("waiting for state_directory=%s, which another process uses", state_directory);

@@ -218,6 +218,10 @@ bool save_addresses(state_store *store) {
     return save_record(store, "/addresses", store->addresses, sizeof *store->addresses);
 }
 
+bool save_head(state_store *store) {
+    return save_record(store, "/head", store->head, sizeof *store->head);
+}
+
 static bool save_revocation_record(state_store *store, bool is_revoked) {
     store->revocation->is_revoked = is_revoked;
     return save_record(store, "/revocation", store->revocation, sizeof *store->revocation);
@@ -305,6 +309,7 @@ bool open_store(state_store *store, const char *directory, const provisioning *d
     store->revocation = load_record(store, "/revocation", sizeof *store->revocation, &owner, false);
     store->revocation->is_revoked |= has_marker(store, REVOCATION_MARKER);
     store->history = load_record(store, "/history", sizeof *store->history, &owner, false);
+    store->head = load_record(store, "/head", sizeof *store->head, &owner, true);
     expired_record *expired = load_record(store, "/expired", sizeof *expired, &owner, false);
     restore_expired_outcomes(store, expired);
     memcpy(store->expired_checksum, expired->header.checksum, FG_HASH_SIZE);

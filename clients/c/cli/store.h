@@ -58,6 +58,11 @@ typedef struct {
     fg_certificate certificate;
 } certificate_record;
 
+typedef struct {
+    record_header header;
+    fg_fetched_head head;
+} head_record;
+
 enum {
     MAX_HISTORY_COUNT = 256
 };
@@ -84,6 +89,7 @@ typedef struct {
     revocation_record *revocation;
     job_record *job;
     address_record *addresses;
+    head_record *head; /* Of the last printed fetch. */
     certificate_record *certificate; /* As saved. */
     bool is_policy_from_old_key;     /* As saved. */
     session_record *session;
@@ -113,6 +119,7 @@ bool retry_session_save(state_store *store);
 bool save_revocation(state_store *store);
 bool save_history(state_store *store);
 bool save_addresses(state_store *store);
+bool save_head(state_store *store);
 
 /* A marker is an empty file, so it needs no data block. `name` starts with a slash. */
 #define ROLLBACK_MARKER "/rollback" /* No fetch has printed a valid version since a rollback. */

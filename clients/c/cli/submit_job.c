@@ -22,6 +22,13 @@ static bool request_probe(fg_client *client) {
     return is_complete;
 }
 
+/* Returns true if the last fetch replaces the probe, whose round trip could miss the slot. */
+static bool skip_probe(client_service *service) {
+    return fg_client_get_progress(&service->client, FG_OPERATION_PROBE).phase == FG_PHASE_IDLE &&
+           fg_client_skip_probe(&service->client, &service->store.head->head, service->submit.base_version,
+                                get_monotonic_milliseconds());
+}
+
 /* Starts the next operation of the saved, undecided submission. Returns false if it discards that instead:
  * releases up to 0.6.0 saved a base_version above the head, which makes a gateway refuse every request. */
 static bool resume_submission(fg_client *client, uint64_t base_version) {
@@ -95,7 +102,7 @@ void advance_submit_job(client_service *service) {
     bool has_final_outcome = state->submission.sequence && state->outcome.code != FG_OUTCOME_CONFLICT;
     if (has_final_outcome && is_own)
         queue_outcome(service, state->outcome, saved_base_version, true);
-    else if (!request_probe(client))
+    else if (!skip_probe(service) && !request_probe(client))
         return;
     else if (has_final_outcome && !archive_submission(store))
         fail_command(service, job->connection, UNSAVED_SUBMISSION_ERROR, store->directory);

@@ -4,8 +4,8 @@
 
 #include "provisioning.h"
 
-/* Starts a thread that deletes the target of the permission file once the watchdog has been armed for 30 s. */
-void start_watchdog(const provisioning *device);
+/* Starts a thread that deletes the permission file and its target once the watchdog has been armed for 30 s. */
+void start_watchdog(const provisioning *device, const char *state_directory);
 
 void arm_watchdog(void);
 

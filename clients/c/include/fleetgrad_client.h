@@ -125,6 +125,13 @@ typedef struct {
     uint16_t max_version_lag, rotation_versions;
 } fg_probe;
 
+/* What a fetch has learnt of the head. It can replace a probe, also in a later process of the same boot. */
+typedef struct {
+    fg_probe probe;
+    int64_t reply_time;
+    int64_t expiry_time; /* The last time to send for a slot that the blocks of the head are sure to cover. */
+} fg_fetched_head;
+
 typedef struct {
     fg_progress progress;
     int64_t send_time, backoff_milliseconds;
@@ -147,10 +154,11 @@ typedef struct {
     unsigned reply_mask; /* One bit for each kind of reply that has arrived. */
 } fg_sent_request;
 
-/* The caller may read the first six members. The others are private. */
+/* The caller may read the first seven members. The others are private. */
 typedef struct {
     fg_client_state state;
     fg_probe probe;
+    fg_fetched_head fetched_head;
     uint16_t part_count; /* Of the largest update since the fetch started. */
     int64_t slot_time;   /* The last time to send a submission for the next slot that a reply listed. */
     int64_t round_trip_milliseconds;     /* Of the last reply. */
@@ -206,6 +214,10 @@ void fg_client_start_operation(fg_client *client, fg_operation operation, int64_
 void fg_client_cancel_operation(fg_client *client, fg_operation operation);
 
 fg_progress fg_client_get_progress(const fg_client *client, fg_operation operation);
+
+/* Completes FG_OPERATION_PROBE without a round trip. Returns false, and changes nothing, if `head` is not
+ * `base_version` or has expired, or if only the cluster knows a free sequence number. */
+bool fg_client_skip_probe(fg_client *client, const fg_fetched_head *head, uint64_t base_version, int64_t now);
 
 /* Replaces `state.submission` by the projection of gradient[parameter_count], using workspace[block_size],
  * and starts FG_OPERATION_SUBMISSION. Returns FG_INVALID_ARGUMENT without a complete probe, or if

@@ -92,6 +92,23 @@ static int64_t find_slot_time(const fg_schedule *schedule, int64_t send_time, in
     return slot_time;
 }
 
+static fg_probe read_probe(const fg_reply *reply) {
+    return (fg_probe){reply->part.header.target_version, reply->highest_sequence,
+                      reply->schedule.max_version_lag, reply->schedule.rotation_versions};
+}
+
+/* The head advances by at most one version in a round, and fg_select_blocks covers one rotation from it. */
+static void record_fetched_head(fg_client *client, int64_t send_time, const fg_reply *reply, int64_t now) {
+    const fg_schedule *schedule = &reply->schedule;
+    client->fetched_head = (fg_fetched_head){read_probe(reply), now, INT64_MIN};
+    for (size_t index = 0; index < schedule->slot_count; index++) {
+        int64_t round_count = (int64_t)(fg_get_slot_round(schedule, index) - schedule->round_index);
+        if (round_count < schedule->rotation_versions)
+            client->fetched_head.expiry_time =
+                send_time + schedule->remaining_milliseconds + round_count * schedule->round_milliseconds;
+    }
+}
+
 /* Advances the operation that sent the request. Returns FG_EVENT_POLICY or 0. */
 static unsigned handle_served_reply(fg_client *client, const fg_sent_request *sent, const fg_reply *reply,
                                     int64_t now) {
@@ -100,6 +117,9 @@ static unsigned handle_served_reply(fg_client *client, const fg_sent_request *se
         client->slot_time = find_slot_time(&reply->schedule, sent->send_time, now);
     if (exchange)
         exchange->progress = (fg_progress){.phase = FG_PHASE_RUNNING, .has_reply = true};
+    if (sent->operation == FG_OPERATION_FETCH && fg_names_head(sent, reply) &&
+        reply->part.header.target_version >= client->highest_version_received)
+        record_fetched_head(client, sent->send_time, reply, now);
     if (sent->operation == FG_OPERATION_FETCH && reply->has_part)
         return fg_handle_part(client, sent, reply, now) ? FG_EVENT_POLICY : 0;
     if (!exchange)
@@ -112,8 +132,7 @@ static unsigned handle_served_reply(fg_client *client, const fg_sent_request *se
     } else {
         exchange->progress.phase = FG_PHASE_COMPLETE;
         if (sent->operation == FG_OPERATION_PROBE)
-            client->probe = (fg_probe){reply->part.header.target_version, reply->highest_sequence,
-                                       reply->schedule.max_version_lag, reply->schedule.rotation_versions};
+            client->probe = read_probe(reply);
     }
     return 0;
 }

@@ -7,3 +7,10 @@
   It is disarmed while the daemon waits for the network or for DNS. A signal handler was rejected, because it does not run during an uninterruptible write.
 - **Cost:** one thread. Without a runtime directory the permission is a regular file, and the watchdog cannot end it.
 - **Test:** `test_blocked_write_ends_the_permission` in `tests/c_client/test_daemon.py`.
+
+## Without a runtime directory
+
+We had assumed that a blocked disk cannot delete the regular file. But a deletion is visible without an `fsync`, so the watchdog now also deletes `state/permission`, after the target. The test has both cases.
+
+If the file system blocks deletions too, no fix is possible: firmware reads the permission only from that file system, between commands and with no other shared storage.
+A link to a descriptor in `/proc` was rejected, because it ends with the on-demand daemon, and another process can have its PID after a reboot.

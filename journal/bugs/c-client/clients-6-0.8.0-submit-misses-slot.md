@@ -4,6 +4,11 @@ A model tester found it. With rounds of 3 s and a one-way delay of 4 s, 11 of 12
 
 **Cause.** `submit` completes a probe before it sends, which `slot_seconds` does not include.
 
-**Open.** No fix was attempted. The client's README now adds a round trip to its margin. The fix to try is to let a fetch recover the sequence number, so that `submit` sends at once.
+**Fix.** The probe supplies the head, for the choice of blocks, and the highest sequence number. A `fetch` now saves the head in `state/head`, with the last listed slot that the head's two blocks are sure to cover.
+Until then, a `submit` for that version takes the next sequence number of its state, as the Python agent does. If the state is an old copy, the outcome is `CONFLICT`, and the command probes and sends again.
 
-**Test.** None: it needs the program on a live slow link.
+**Cost.** One more small write for each `fetch` of a device that has submitted.
+
+**Still open.** The first submission of a state probes. Recovering the number in a fetch would cost a lookup for every fetch of a device that never submits.
+
+**Test.** `tests/c_client/test_submit_timing.py`, and an expected failure in `tests/known_issues/test_c_client.py`.

@@ -9,3 +9,6 @@
 - **Test:** `test_device_gets_no_lease_in_the_stable_group_and_counts_as_unsupported` in `tests/c_client/test_state_machine.py`, and each kind of request in `tests/coordinator/test_promotion.py`.
 
 The C client still has no byte meter, and a late reply that reports a rollback still ends a fresh permission until the next fetch.
+
+**Review for 0.9.0.** A stable policy and a byte meter would be new features of the C client, so they were not built. The late reply has no safe fix: a reply that names no head does not say which rollback it reports,
+and its request may have been served after a second one, although it was sent first. A poll's reply has no round that could order them. The Python agent stops too. Both clients then fetch, and so does firmware that follows the README.

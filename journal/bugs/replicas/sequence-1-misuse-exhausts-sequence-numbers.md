@@ -24,3 +24,6 @@ and no other device loses anything. The cost is one enrolment under a new name, 
 No rule for merging ranges can prevent it: the ranges must cover every decided number, and each midpoint halves a gap. With today's ID, only refusing such numbers can.
 A gateway could hold, for a device with 64 ranges, only a number within 4,096 of a range, so that the misuse needed about 1,000,000 submissions. That refusal cannot be terminal, because recording it would split the gap.
 Released firmware retries a number until its outcome is terminal, so an honest device that chose such a number would be blocked for ever. It was not built.
+
+An epoch that only the cluster knows, such as the count of the device's keys, would need no change of the firmware. But firmware and histories of 0.8.0 name a submission by device and number alone,
+so that is the second row of the table: one such name could be in two versions. No fix keeps both that firmware and that promise.

@@ -11,3 +11,5 @@ Refusing the lease on such a disk would break that promise, and would still fail
 **Settled.** A takeover now has every revocation whose command exited with 0, and the device remembers any other until a reboot. What remains needs an unconfirmed command or a lost repository, which docs/promises.md states as an assumption.
 
 **Test.** `test_confirmed_revocation_outlasts_a_read_only_disk_a_reboot_and_a_takeover` replaces the expected failure.
+
+**0.9.0.** The space that the agent now reserves helps only on a full disk, where the revocation was already saved. A read-only disk takes no write, so the argument above stands.
