@@ -29,8 +29,8 @@ typedef struct {
     uint8_t fleet_id[FG_FLEET_ID_SIZE];
 } fleet_record;
 
-/* Release 0.8.0 cannot print FG_OUTCOME_EXPIRED. So the other records store it as FG_OUTCOME_STALE, which that
- * release gets from the cluster too, and this one has the sequence numbers of those outcomes. */
+/* Release 0.8.0 cannot print FG_OUTCOME_EXPIRED. So the other records store it as FG_OUTCOME_STALE, which
+ * that release gets from the cluster too, and this one has the sequence numbers of those outcomes. */
 typedef struct {
     record_header header;
     uint32_t sequences[MAX_HISTORY_COUNT + 1]; /* In the order of get_outcome. 0 for any other outcome. */

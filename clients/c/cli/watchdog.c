@@ -27,7 +27,7 @@ void disarm_watchdog(void) {
 }
 
 /* A signal handler would not run during an uninterruptible write. The target is on a tmpfs.
- * The deletion from the state directory comes last, because it can block too. It needs no fsync to be visible. */
+ * The deletion from the state directory can block too, so it comes last. It is visible without fsync. */
 static void *run_watchdog(void *unused) {
     (void)unused;
     for (;;) {

@@ -4,7 +4,7 @@
 
 #include "provisioning.h"
 
-/* Starts a thread that deletes the permission file and its target once the watchdog has been armed for 30 s. */
+/* Starts a thread that deletes the permission file and its target after 30 s of an armed watchdog. */
 void start_watchdog(const provisioning *device, const char *state_directory);
 
 void arm_watchdog(void);

@@ -15,11 +15,13 @@ static uint64_t choose_sequence(const fg_client *client) {
     return sequence;
 }
 
-bool fg_client_skip_probe(fg_client *client, const fg_fetched_head *head, uint64_t base_version, int64_t now) {
+bool fg_client_skip_probe(fg_client *client, const fg_fetched_head *head, uint64_t base_version,
+                          int64_t now) {
     const fg_client_state *state = &client->state;
     bool has_free_sequence = state->last_sequence && state->last_sequence < UINT32_MAX &&
                              state->outcome.code != FG_OUTCOME_CONFLICT;
-    bool is_latest = base_version == head->probe.head_version && base_version == client->highest_version_received;
+    bool is_latest =
+        base_version == head->probe.head_version && base_version == client->highest_version_received;
     if (!has_free_sequence || !is_latest || now < head->reply_time || now > head->expiry_time ||
         !head->probe.rotation_versions)
         return false;
