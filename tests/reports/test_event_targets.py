@@ -142,3 +142,46 @@ def test_event_that_was_cancelled_before_its_start_does_not_count(tmp_path, head
     report = report_events(create_calendar(tmp_path, header, values), [True], [earlier])
     assert_full_shed(report)
     assert [warning.split(":")[0] for warning in report.warnings] == ["no cost"]
+
+
+def report_temporary_share(calendar, fraction, first_hour, end_hour, is_called, is_changed):
+    """The event is at hour 16 of 96. The `is_changed` devices have `fraction` between the two hours."""
+    count, start = len(is_called), STARTS[0]
+    names, is_acting = [f"d{index}" for index in range(count)], np.random.default_rng(0).random(count) < 0.5
+    history = {name: [Change(0, bool(acts), 0.5)] for name, acts in zip(names, is_acting, strict=True)}
+    for index in np.flatnonzero(is_changed):
+        history[names[index]] += [
+            Change(start + 3600 * first_hour, bool(fraction), fraction),
+            Change(start + 3600 * end_hour, bool(is_acting[index]), 0.5),
+        ]
+    acts_in_event = np.where(is_changed & (first_hour <= 16 < end_hour), bool(fraction), is_acting)
+    energies = np.random.default_rng(0).normal(3, 0.02, (count, 96)).astype(np.float32)
+    energies[:, 16] += 2 - (acts_in_event & is_called)
+    starts = start + 3600.0 * np.arange(96)
+    labels = {
+        name: [(0, {"region": "north" if called else "south"})]
+        for name, called in zip(names, is_called, strict=True)
+    }
+    experiment = find_experiment(history, names, start, starts[-1] + 3600)
+    return create_report(MeterReadings(names, starts, 3600, energies), experiment, UTC, *calendar, (), labels)
+
+
+@pytest.mark.parametrize("fraction", [0, 1])
+@pytest.mark.parametrize(("first_hour", "end_hour"), [(15, 18), (15, 200), (40, 43)])
+def test_called_devices_that_leave_their_arm_in_the_event_make_it_unreliable(
+    tmp_path, fraction, first_hour, end_hour
+):
+    """savings-1 (0.8.0): they are 4% of the meters, so they have below 5% of the total time."""
+    is_called, calendar = np.arange(1000) < 40, create_calendar(tmp_path, "region", ["north"])
+    report = report_temporary_share(calendar, fraction, first_hour, end_hour, is_called, is_called)
+    assert report.metrics["energy_kwh"].is_reliable
+    if first_hour > 16:
+        assert report.metrics["event_kw"].difference.value == pytest.approx(-1, abs=0.04)
+    assert report.metrics["event_kw"].is_reliable == (first_hour > 16)
+
+
+@pytest.mark.parametrize("fraction", [0, 1])
+def test_departures_in_the_peak_interval_make_the_peak_unreliable(tmp_path, fraction):
+    is_called, calendar = np.full(1000, True), create_calendar(tmp_path, "region", ["north"])
+    report = report_temporary_share(calendar, fraction, 15, 18, is_called, np.arange(1000) < 90)
+    assert [name for name, effect in report.metrics.items() if effect.is_reliable] == ["energy_kwh"]

@@ -15,8 +15,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.departures import (
     AssignedArms,
     assign_departed_devices,
-    compute_departed_share,
-    compute_stopped_share,
+    compute_departed_shares,
     find_departure_time,
     find_reassigned_devices,
 )
@@ -56,15 +55,16 @@ class Experiment:
     """Of the devices assigned to act, and to the control group: those that left and have no meter."""
 
     @cached_property
+    def period_shares(self) -> FloatArray:
+        """For each meter: (`departed_shares`, its part in which the device ran neither of two policies)."""
+        weights = np.array([self.start, self.end]), np.array([0.0, 1.0])
+        devices = zip(self.histories, self.is_acting.tolist(), strict=True)
+        return np.array([compute_departed_shares(*device, weights) for device in devices]).reshape(-1, 2)
+
+    @property
     def departed_shares(self) -> FloatArray:
         """The share of the period in which each meter's device was not in its assigned arm."""
-        devices = zip(self.histories, self.is_acting.tolist(), strict=True)
-        return np.array([compute_departed_share(*device, self.start, self.end) for device in devices])
-
-    @cached_property
-    def stopped_shares(self) -> FloatArray:
-        """The part of `departed_shares` in which the device ran neither of two compared policies."""
-        return np.array([compute_stopped_share(changes, self.start, self.end) for changes in self.histories])
+        return self.period_shares[:, 0]
 
     @property
     def departure_times(self) -> FloatArray:

@@ -1,12 +1,14 @@
 """Which intervals and meters a report uses, and an account of the others."""
 
 from dataclasses import dataclass
+from itertools import compress
 
 import numpy as np
 
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.arms import Experiment
+from fleetgrad.reports.rollout.departures import compute_departed_shares
 from fleetgrad.reports.rollout.estimates import include_interval
 from fleetgrad.reports.rollout.randomization import find_unbalanced_selection, is_selection_balanced
 from fleetgrad.reports.rollout.readings import MeterReadings
@@ -149,20 +151,43 @@ class CompleteMeters:
             )
         return warnings
 
-    def describe_dilution(self) -> str:
-        """Return why the assigned groups do not show the policy's effect, or an empty string."""
-        shares = self._experiment.departed_shares[self._is_complete]
+    def compute_metric_shares(self, intervals: IntArray, weights: FloatArray | BoolArray) -> FloatArray:
+        """Return `Experiment.period_shares` of the complete meters, with the time weighted as by a metric.
+
+        `weights` has one for each of `intervals`, or a row of those for each complete meter. No share is
+        below that of the period, because a building's state outlasts an interval.
+        """
+        shares = self._experiment.period_shares[self._is_complete]
+        histories = list(compress(self._experiment.histories, self._is_complete))
+        times = np.add.outer(self._readings.starts[intervals], [0, self._readings.interval_seconds]).ravel()
+
+        def accumulate_weights(row: FloatArray | BoolArray) -> FloatArray:
+            totals = np.append(0, np.cumsum(np.abs(row), dtype=np.float64))
+            return np.repeat(totals / (totals[-1] or 1), 2)[1:-1]
+
+        common_totals = accumulate_weights(weights) if weights.ndim == 1 else None
+        for index in np.flatnonzero(shares[:, 0]).tolist():
+            totals = accumulate_weights(weights[index]) if common_totals is None else common_totals
+            weighted = compute_departed_shares(histories[index], self.is_acting[index], (times, totals))
+            stopped_share = max(shares[index, 1], weighted[1])
+            crossed_share = max(shares[index, 0] - shares[index, 1], weighted[0] - weighted[1])
+            shares[index] = min(crossed_share + stopped_share, 1), stopped_share
+        return shares
+
+    def describe_dilution(self, shares: FloatArray, outcomes: FloatArray) -> str:
+        """Return why the assigned groups do not show the policy's effect on a metric, or an empty string."""
         for name, is_member in (("acting", self.is_acting), ("control", ~self.is_acting)):
-            if (share := shares[is_member].mean()) > _MAX_DEPARTED_SHARE:
+            is_measured = is_member & ~np.isnan(outcomes)
+            if (share := shares[is_measured, 0].sum() / max(is_measured.sum(), 1)) > _MAX_DEPARTED_SHARE:
                 return f"the {name} group's devices were outside their arm for {share:.0%} of the time"
         return ""
 
-    def measure_crossover(self, outcomes: FloatArray) -> Crossover:
+    def measure_crossover(self, metric_shares: FloatArray, outcomes: FloatArray) -> Crossover:
         """`outcomes` has each complete meter's value of a metric, or NaN."""
 
         def measure_group(all_shares: FloatArray, is_member: BoolArray) -> tuple[float, float]:
             is_member = is_member & ~np.isnan(outcomes)
-            shares, values = all_shares[self._is_complete][is_member], outcomes[is_member]
+            shares, values = all_shares[is_member], outcomes[is_member]
             if not (shares.any() and values.any()):
                 return 0.0, 0.0
             mean_size = np.abs(values).mean()
@@ -170,10 +195,10 @@ class CompleteMeters:
             max_effects = np.maximum(_MAX_RELATIVE_EFFECT * sizes, values - values.mean())
             return float(np.mean(shares * sizes) / mean_size), float(np.mean(shares * max_effects))
 
-        experiment, groups = self._experiment, (self.is_acting, ~self.is_acting)
+        (departed_shares, stopped_shares), groups = metric_shares.T, (self.is_acting, ~self.is_acting)
         return Crossover(
-            *measure_group(experiment.departed_shares - experiment.stopped_shares, ~self.is_acting),
-            sum(measure_group(experiment.stopped_shares, is_member)[1] for is_member in groups),
+            *measure_group(departed_shares - stopped_shares, ~self.is_acting),
+            sum(measure_group(stopped_shares, is_member)[1] for is_member in groups),
         )
 
     def describe_imbalance(self, is_measured: BoolArray) -> str:

@@ -7,12 +7,15 @@ device whose departure an arm can have influenced is compared in its assigned ar
 import math
 import random
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from itertools import groupby, pairwise, takewhile
 from operator import attrgetter
 from statistics import mode
 from typing import NamedTuple
 
+import numpy as np
+
+from fleetgrad.arrays import FloatArray
 from fleetgrad.reports.rollout.history import (
     MIN_BATCH_SIZE,
     SETTLING_SECONDS,
@@ -162,25 +165,21 @@ def find_departure_time(changes: Sequence[ArmAssignment], fraction: float, end: 
     return min((change.unix_time for change in last_changes), default=math.inf)
 
 
-def _iterate_spans(
-    changes: Sequence[ArmAssignment], start: float, end: float
-) -> Iterator[tuple[ArmAssignment, float, float]]:
-    """Yield each change, with its shares of the time from `start` to `end` before and after its switch."""
-    times = [min(max(change.unix_time, start), end) for change in changes]
-    for change, (first, last) in zip(changes, pairwise([*times, end]), strict=True):
-        switch_time = min(max(change.switch_time, first), last)
-        yield change, (switch_time - first) / (end - start), (last - switch_time) / (end - start)
+TimeWeights = tuple[FloatArray, FloatArray]
+"""(rising Unix times, the share of the total weight before each). The share is linear between them."""
 
 
-def compute_departed_share(
-    changes: Sequence[ArmAssignment], may_act: bool, start: float, end: float
-) -> float:
-    """Return the share of the time from `start` to `end` in which the device's arm was not `may_act`."""
-    return sum(
-        after if change.may_act != may_act or change.is_stopped else before
-        for change, before, after in _iterate_spans(changes, start, end)
-    )
-
-
-def compute_stopped_share(changes: Sequence[ArmAssignment], start: float, end: float) -> float:
-    return sum(after for change, _, after in _iterate_spans(changes, start, end) if change.is_stopped)
+def compute_departed_shares(
+    changes: Sequence[ArmAssignment], may_act: bool, weights: TimeWeights
+) -> tuple[float, float]:
+    """Return the shares of `weights` in which the device (was not in the arm `may_act`, was stopped)."""
+    departed_share = stopped_share = 0.0
+    end_times = [*(change.unix_time for change in changes[1:]), math.inf]
+    for change, end in zip(changes, end_times, strict=True):
+        is_departed = change.may_act != may_act or change.is_stopped
+        switch_time = min(max(change.switch_time, change.unix_time), end)
+        if is_departed or switch_time > change.unix_time:
+            first, switch, last = np.interp([change.unix_time, switch_time, end], *weights).tolist()
+            departed_share += last - switch if is_departed else switch - first
+            stopped_share += (last - switch) * change.is_stopped
+    return departed_share, stopped_share

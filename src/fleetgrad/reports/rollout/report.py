@@ -119,8 +119,8 @@ def _estimate_effects(
     hours: IntArray,
     columns: dict[str, FloatArray],
     is_called: BoolArray | None,
-) -> dict[str, tuple[Effect, FloatArray]]:
-    """Return (effect, each meter's value or NaN) for the intervals' weights in `columns`, and the peak."""
+) -> dict[str, tuple[Effect, FloatArray, FloatArray]]:
+    """Return (effect, each meter's value or NaN, the intervals' weights) for `columns`, and for the peak."""
     arms = ((meters.is_acting, meters.fractions), (~meters.is_acting, 1 - meters.fractions))
     arm_powers = [power.select_meters(is_member) for is_member, _ in arms]
     totals = [arm_power.sum_intervals() for arm_power in arm_powers]
@@ -143,12 +143,14 @@ def _estimate_effects(
         estimates.append([*sums.estimate_columns(), peak])
     all_margins = compute_permutation_margins(outcomes, covariates, meters.is_acting, meters.fractions)
     acting_share, effects = meters.is_acting.mean(), []
-    for acting, control, margins, column in zip(*estimates, all_margins.T, outcomes.T, strict=True):
+    for acting, control, margins, column, interval_weights in zip(
+        *estimates, all_margins.T, outcomes.T, weights.T, strict=True
+    ):
         difference = widen_estimate(subtract_estimates(acting, control), margins)
         # The arms' parts of a margin add up to it in quadrature.
         acting = widen_estimate(acting, margins * np.sqrt(1 - acting_share))
         control = widen_estimate(control, margins[::-1] * np.sqrt(acting_share))
-        effects.append((Effect(acting, control, difference), column))
+        effects.append((Effect(acting, control, difference), column, interval_weights))
     return dict(zip([*columns, "fleet_peak_kw"], effects, strict=True))
 
 
@@ -194,13 +196,17 @@ def compare_arms(
     metrics, names_by_problem = {}, defaultdict(list)
     gap_problem = describe_unbalanced_gaps(readings, experiment)
     for name in (*metric_weights, "fleet_peak_kw"):
-        effect, outcomes = effects[name]
-        crossover = meters.measure_crossover(outcomes)
+        effect, outcomes, weights = effects[name]
+        if name == "event_kw" and is_called is not None:
+            shares = meters.compute_metric_shares(intervals[weights > 0], is_called)
+        else:
+            shares = meters.compute_metric_shares(intervals, weights)
+        crossover = meters.measure_crossover(shares, outcomes)
         difference = include_unmetered_departures(effect.difference, experiment, outcomes, meters.is_acting)
         effect = replace(effect, difference=crossover.widen_difference(difference))
         problem = (
             meters.describe_imbalance(~np.isnan(outcomes))
-            or meters.describe_dilution()
+            or meters.describe_dilution(shares, outcomes)
             or crossover.describe_problem(effect.difference)
             or gap_problem
         )
