@@ -157,13 +157,14 @@ class CompleteMeters:
         `weights` has one for each of `intervals`, or a row of those for each complete meter. No share is
         below that of the period, because a building's state outlasts an interval.
         """
-        shares = self._experiment.period_shares[self._is_complete]
+        shares: FloatArray = self._experiment.period_shares[self._is_complete]
         histories = list(compress(self._experiment.histories, self._is_complete))
         times = np.add.outer(self._readings.starts[intervals], [0, self._readings.interval_seconds]).ravel()
 
         def accumulate_weights(row: FloatArray | BoolArray) -> FloatArray:
             totals = np.append(0, np.cumsum(np.abs(row), dtype=np.float64))
-            return np.repeat(totals / (totals[-1] or 1), 2)[1:-1]
+            edge_totals: FloatArray = np.repeat(totals / (totals[-1] or 1), 2)[1:-1]
+            return edge_totals
 
         common_totals = accumulate_weights(weights) if weights.ndim == 1 else None
         for index in np.flatnonzero(shares[:, 0]).tolist():

@@ -14,6 +14,8 @@ from fleetgrad.reports.statistics import Estimate
 
 BLOCK_READING_COUNT = 2**18
 _PEAK_CANDIDATE_STANDARD_ERRORS = 4
+_OFFSET_PASS_COUNT = 2
+"""A meter lacks at most a tenth of its readings, so each pass leaves at most that part of the error."""
 
 
 @dataclass(frozen=True)
@@ -39,26 +41,43 @@ class MeterPower:
         count = 1 + len(self.meters) * len(self.intervals) // BLOCK_READING_COUNT
         return np.array_split(indexes, min(count, len(indexes)))
 
-    def _map_meter_blocks(self, function: Callable[[FloatArray, FloatArray], FloatArray]) -> list[FloatArray]:
-        """`function` gets the power with 0 for a missing reading, and 1 for each reading that is present."""
+    def _map_meter_blocks(
+        self, function: Callable[[FloatArray, FloatArray, IntArray], FloatArray]
+    ) -> list[FloatArray]:
+        """`function` gets (power or 0 if missing, 1 for each present reading, the indexes in `meters`)."""
 
-        def process_block(meters: IntArray) -> FloatArray:
-            power = self.compute_block(meters, self.intervals)
+        def process_block(indexes: IntArray) -> FloatArray:
+            power = self.compute_block(self.meters[indexes], self.intervals)
             power[is_missing := np.isnan(power)] = 0
-            return function(power, (~is_missing).astype(np.float32))
+            return function(power, (~is_missing).astype(np.float32), indexes)
 
-        return map_in_threads(process_block, self._split_indexes(self.meters))
+        return map_in_threads(process_block, self._split_indexes(np.arange(len(self.meters))))
 
-    def sum_intervals(self) -> FloatArray:
-        """Return each interval's total power and reading count, with shape (2, intervals)."""
-        blocks = self._map_meter_blocks(lambda *arrays: np.array([array.sum(axis=0) for array in arrays]))
-        totals: FloatArray = np.sum(blocks, axis=0, dtype=np.float64)
-        return totals
+    def estimate_interval_means(self, meter_weights: FloatArray) -> FloatArray:
+        """Return each interval's mean power, which must not depend on which meters lack a reading in it.
+
+        With the inverse probabilities as `meter_weights`, both arms estimate the mean of the same fleet. Each
+        further pass subtracts the meters' own offsets, so that a gap of large meters lowers no mean.
+        """
+        weights, means = meter_weights.astype(np.float32), np.zeros(len(self.intervals), np.float32)
+
+        def sum_block(power: FloatArray, presence: FloatArray, indexes: IntArray) -> FloatArray:
+            block_weights, counts = weights[indexes], presence.sum(axis=1)
+            offsets = (power.sum(axis=1) - presence @ means) / counts * means.any()
+            totals = block_weights @ power - (block_weights * offsets) @ presence
+            return np.array([totals, block_weights @ presence])
+
+        for _ in range(1 + _OFFSET_PASS_COUNT):
+            totals, present_weights = np.array(self._map_meter_blocks(sum_block), np.float64).sum(axis=0)
+            means = (totals / present_weights).astype(np.float32)
+            if np.allclose(present_weights, meter_weights.sum()):  # no gaps
+                break
+        return means
 
     def compute_profiles(self, hours: IntArray) -> FloatArray:
         """Return each meter's mean by hour of day, less the mean of all meters. It is 0 without readings."""
         selectors = (hours[:, None] == np.arange(24)).astype(np.float32)
-        blocks = self._map_meter_blocks(lambda *arrays: np.array([array @ selectors for array in arrays]))
+        blocks = self._map_meter_blocks(lambda *arrays: np.array([a @ selectors for a in arrays[:2]]))
         sums, counts = np.concatenate(blocks, axis=1)
         profiles = sums / np.maximum(counts, 1)
         means = profiles.sum(axis=0, dtype=np.float64) / np.maximum((counts > 0).sum(axis=0), 1)
@@ -72,7 +91,7 @@ class MeterPower:
         means, magnitudes = interval_means.astype(np.float32), np.abs(weights)
         total_magnitudes, mean_sums = magnitudes.sum(axis=0), means @ weights
 
-        def sum_block(power: FloatArray, presence: FloatArray) -> FloatArray:
+        def sum_block(power: FloatArray, presence: FloatArray, _: IntArray) -> FloatArray:
             coverages = presence @ magnitudes / np.maximum(total_magnitudes, 1e-30)
             coverages[:, total_magnitudes == 0] = 1
             deviations = ((power - means) * presence) @ weights

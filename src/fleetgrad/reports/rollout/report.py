@@ -123,13 +123,17 @@ def _estimate_effects(
     """Return (effect, each meter's value or NaN, the intervals' weights) for `columns`, and for the peak."""
     arms = ((meters.is_acting, meters.fractions), (~meters.is_acting, 1 - meters.fractions))
     arm_powers = [power.select_meters(is_member) for is_member, _ in arms]
-    totals = [arm_power.sum_intervals() for arm_power in arm_powers]
-    is_peak = np.arange(len(hours)) == np.divide(*np.sum(totals, axis=0)).argmax()
+    interval_means = [
+        arm_power.estimate_interval_means(1 / probabilities[is_member])
+        for (is_member, probabilities), arm_power in zip(arms, arm_powers, strict=True)
+    ]
+    arm_sizes = [len(arm_power.meters) for arm_power in arm_powers]
+    is_peak = np.arange(len(hours)) == np.average(interval_means, axis=0, weights=arm_sizes).argmax()
     weights = np.array([*columns.values(), is_peak], np.float32).T
     covariates = profiles @ ((hours == _HOURS[:, None]).astype(np.float32) @ weights)
     outcomes, estimates = np.empty_like(covariates), []
-    for (is_member, _), arm_power, arm_totals in zip(arms, arm_powers, totals, strict=True):
-        outcomes[is_member] = arm_power.compute_weighted_sums(weights, np.divide(*arm_totals))
+    for (is_member, _), arm_power, means in zip(arms, arm_powers, interval_means, strict=True):
+        outcomes[is_member] = arm_power.compute_weighted_sums(weights, means)
     if is_called is not None:
         index, is_event = list(columns).index("event_kw"), columns["event_kw"] > 0
         event_power = power.compute_block(power.meters, power.intervals[is_event])
