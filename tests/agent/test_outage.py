@@ -1,5 +1,6 @@
 """Submitting through an outage of every replica, and through block rotations."""
 
+from itertools import pairwise
 from types import SimpleNamespace
 
 import pytest
@@ -89,3 +90,31 @@ def test_agent_whose_first_reply_is_late_for_the_close_still_submits():
     world.run_for(50)
     controller = Controller(world, delay_seconds=4, jitter=0)
     assert world.run_until(lambda: list_submission_times(controller, 0), 60, 0.1) < 9.5
+
+
+def pause_slow_link(pause_rounds):
+    """Return the controller, and the time at which the pause began."""
+    world = World(SMALL_SPEC, rotation_versions=60)
+    controller = Controller(world, delay_seconds=600, jitter=0)
+    world.run_for(2 * HOUR)
+    start_time = world.now
+    world.commit_entry(OperatorPause("maintenance"))
+    world.run_for(30 * pause_rounds)
+    world.commit_entry(OperatorPause(""))
+    world.run_for(HOUR)
+    return controller, start_time
+
+
+def test_slow_link_keeps_submitting_after_a_pause_that_is_shorter_than_its_round_trip():
+    """bound-3: an agent that waited for the end of the pause left 40 rounds of slots unused."""
+    controller, start_time = pause_slow_link(38)
+    first_times = {r.submission.sequence: time for time, r in reversed(controller.requests) if r.submission}
+    times = sorted(time for time in first_times.values() if time > start_time)
+    assert max(later - earlier for earlier, later in pairwise(times)) < 30 * 24
+
+
+def test_slow_link_stops_submitting_in_a_long_pause():
+    controller, start_time = pause_slow_link(480)
+    first_times = {r.submission.sequence: time for time, r in reversed(controller.requests) if r.submission}
+    assert not any(1.5 * HOUR < time - start_time < 4 * HOUR for time in first_times.values())
+    assert max(first_times.values()) > start_time + 4 * HOUR

@@ -164,3 +164,34 @@ def test_unsampled_fleet_that_doubles_beyond_the_row_limit_commits(monkeypatch):
     assert fleet.run_rounds(40) >= 39
     assert max(body.row_count for body in fleet.rounds) > 1000
     assert max(len(decode_manifest_table(body.manifest)) for body in fleet.rounds) == 900
+
+
+def test_tiny_target_round_size_pauses_no_more_rounds_than_the_least_sample_size():
+    """listed-11: a sample of 48 paused a third of these rounds."""
+    fleet = SampledFleet(100_000, 20_000, target_round_size=4)
+    assert fleet.run_rounds(120) >= 117
+    assert fleet.violation_count <= 2
+
+
+@pytest.mark.parametrize("is_offline", [True, False], ids=["fall_to_a_third", "a_third_delivers"])
+def test_shrunken_fleet_pauses_because_a_cut_off_one_sends_the_same_requests(is_offline):
+    """listed-11: the fleets differ only in which fifth is hostile, which no request shows.
+
+    In the first, a fifth of the remaining devices is. In the second, the whole fifth has remained.
+    """
+    fleet = create_fleet(36_000, session_rounds=10**9)
+    assert fleet.run_rounds(48) == 48
+    online = np.flatnonzero(fleet.is_online)
+    remaining, departed = online[::3], np.setdiff1d(online, online[::3])
+    if is_offline:
+        fleet.is_online[departed], fleet.honest_count = False, int((remaining >= fleet.hostile_count).sum())
+    else:
+        fleet.is_silent[departed] = True
+    hostile_sets = remaining[remaining < fleet.hostile_count], remaining[: len(online) // 5]
+    first_round = fleet.archive.state.round_index
+    assert fleet.run_rounds(1) == 0
+    told_agents = [fleet.list_told_agents(first_round + offset) for offset in range(1, 25)]
+    row_agents = np.concatenate([np.intersect1d(agents, remaining) for agents in told_agents])
+    hostile_shares = [np.isin(row_agents, hostile).mean() for hostile in hostile_sets]
+    assert hostile_shares == pytest.approx([0.2, 0.6], abs=0.05)
+    assert fleet.run_rounds(24) == 0

@@ -28,12 +28,12 @@ def run_windows(coordinator, window_count, row_agents, stale_agents=(), **stale_
     return coordinator.state.version - first_version
 
 
-def create_steady_coordinator(**settings):
+def create_steady_coordinator(warm_up_windows=3, **settings):
     windows = {"min_window_rounds": WINDOW_ROUNDS, "max_window_rounds": WINDOW_ROUNDS}
     defaults = {"min_active_agents": len(ACTIVE_AGENTS), "max_version_lag": 60, "rotation_versions": 30}
     coordinator = Coordinator(1, **windows | defaults | settings)
     coordinator.commit(Enrolment([Device(f"device-{i}", bytes(32)) for i in range(1, OFFLINE_AGENTS.stop)]))
-    run_windows(coordinator, 3, ACTIVE_AGENTS)
+    run_windows(coordinator, warm_up_windows, ACTIVE_AGENTS)
     return coordinator
 
 
@@ -106,3 +106,38 @@ def test_slow_rows_double_the_rotation_before_any_lacks_the_block(
         commit_local_round(coordinator.archive, coordinator.learner, SLOTS, round_candidates, 0.0)
     assert coordinator.state.version == state.version + 1
     assert coordinator.state.config.rotation_versions == expected_rotation
+
+
+def run_delayed_rounds(coordinator, round_count, agents, delay_rounds):
+    """Each row has the version that was the head `delay_rounds` earlier. Return the windows' lengths."""
+    (gradient, _), window_lengths = coordinator.clients[0].create_submission().gradients.values(), []
+    for _ in range(round_count):
+        state = coordinator.state
+        recent_rounds = coordinator.archive.iterate_rounds(max(state.round_index - delay_rounds, 0))
+        base_version = state.version - sum(body.step is not None for body in recent_rounds)
+        candidates = [
+            Candidate(index, state.window.index, base_version, bytes(8), gradient)
+            for index in select_agents_with_slot(agents, state.slot_span)
+        ]
+        commit_local_round(coordinator.archive, coordinator.learner, SLOTS, candidates, 0.0)
+        window_lengths.append(state.window.round_count)
+    return window_lengths
+
+
+@pytest.mark.parametrize(("delay_rounds", "expected_rotation"), [(45, 60), (20, 30)])
+def test_new_slow_fleet_gets_the_longer_rotation_without_a_pause(delay_rounds, expected_rotation):
+    """bound-3: after version 30, a change would make the submissions in transit stale."""
+    coordinator = create_steady_coordinator(warm_up_windows=0)
+    run_delayed_rounds(coordinator, 30, ACTIVE_AGENTS, delay_rounds)
+    assert (coordinator.state.version, coordinator.state.config.rotation_versions) == (30, expected_rotation)
+
+
+@pytest.mark.parametrize(("delay_rounds", "expects_cut"), [(45, False), (2, True)])
+def test_announced_windows_are_cut_only_if_most_agents_learn_of_it_in_time(delay_rounds, expects_cut):
+    """bound-3: a cut moves slots, whose missing rows then cause further cuts."""
+    coordinator = create_steady_coordinator(min_window_rounds=8, max_window_rounds=8, warm_up_windows=0)
+    run_delayed_rounds(coordinator, 64, ACTIVE_AGENTS, delay_rounds)
+    version = coordinator.state.version
+    window_lengths = run_delayed_rounds(coordinator, 48, ACTIVE_AGENTS[:600], delay_rounds)
+    assert (min(window_lengths) < 8) == expects_cut
+    assert coordinator.state.version >= version + 8

@@ -27,6 +27,8 @@ class OutboxItem:
     last_sent_time: float = -math.inf
     unanswered_count: int = 0
     is_paused: bool = False
+    first_paused_time: float = math.inf
+    """When a query first returned `PAUSED`."""
 
     def record_transmission(self, timeout_seconds: float, now: float) -> None:
         # The link's backoff does not cover a path that loses only large datagrams.

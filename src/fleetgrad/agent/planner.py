@@ -54,11 +54,17 @@ class SlotPlanner:
         return self.round_seconds * (self.schedule.window_rounds if self.schedule else 8)
 
     @property
+    def is_sampled(self) -> bool:
+        return self.schedule is not None and 0 < len(self.schedule.slot_rounds) <= _MAX_SAMPLED_SLOT_COUNT
+
+    @property
     def is_fetch_for_placeholder(self) -> bool:
         """True if `next_fetch` is for the last slot of a sampled fleet's short schedule, or a later one."""
-        slot_rounds = self.schedule.slot_rounds if self.schedule else ()
+        schedule = self.schedule
         return (
-            0 < len(slot_rounds) <= _MAX_SAMPLED_SLOT_COUNT and self.next_fetch.slot_round >= slot_rounds[-1]
+            schedule is not None
+            and self.is_sampled
+            and self.next_fetch.slot_round >= schedule.slot_rounds[-1]
         )
 
     def estimate_close_time(self, round_index: int) -> float:

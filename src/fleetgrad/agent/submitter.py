@@ -24,6 +24,8 @@ _HEDGE_ARRIVAL_ROUNDS = 0.15
 """After the scheduled close, while a round that lacks rows still waits for them."""
 _MAX_REPEATING_ROUND_TRIP_ROUNDS = 6
 """On a slower link, a failure is too old to say anything about the coordinator's present state."""
+_PAUSED_LAG_FACTOR = 1.5
+"""Of `max_version_lag`: how many rounds old a slow link's policy may be in its slot, if most rounds pause."""
 
 
 @dataclass(frozen=True)
@@ -78,6 +80,8 @@ class Submitter:
         self._first_sequence_after_skip = 0
         self._previous_head = (0, 0)
         """The version and the head round of the last gradient's policy."""
+        self._is_paused = False
+        """True if most rounds between the last two different heads paused."""
         self._paused_fraction = 0.0
         """Of recent rounds: a moving average with a time constant of `max_version_lag` rounds."""
         self._newest_sequence = 0
@@ -196,7 +200,12 @@ class Submitter:
             item.send_time, item.query_time = now + self._planner.window_seconds, math.inf
             return
         is_query = sent.request.submission is not item.submission
-        item.send_time, item.is_paused = math.inf, is_query and outcome.code == OutcomeCode.PAUSED
+        if is_paused := is_query and outcome.code == OutcomeCode.PAUSED:
+            item.first_paused_time = min(item.first_paused_time, now)
+        # On a slow link, stopping for a short pause would leave a round trip of slots unused, and so pause
+        # further rounds. Only a pause that outlasts the round trip between two queries stops the agent.
+        is_conclusive = sent.sent_time >= item.first_paused_time or not self._link.is_slow
+        item.send_time, item.is_paused = math.inf, is_paused and is_conclusive
         if item.is_paused:
             item.query_time = now  # the round that ends the pause may decide it before its next slot
         elif is_query or outcome.value != item.target_round or item.query_time == math.inf:
@@ -216,6 +225,12 @@ class Submitter:
         retry_arrival_time = now + self._link.timeout_seconds + (self._link.round_trip_seconds or 0.0) / 2
         return retry_arrival_time > self._planner.estimate_close_time(item.target_round)
 
+    def _get_max_lag_rounds(self, schedule: Schedule, policy: Policy) -> float:
+        """A paused round adds no version. A sampled fleet relies on the limit to skip its placeholders."""
+        do_most_rounds_pause = not policy.version or self._paused_fraction > 0.5
+        is_extended = do_most_rounds_pause and self._link.is_very_slow and not self._planner.is_sampled
+        return schedule.max_version_lag * (_PAUSED_LAG_FACTOR if is_extended else 1)
+
     def _create_gradient_request(self, slot_round: int, now: float) -> GradientRequest | None:
         schedule, policy, head_round = self._planner.schedule, self._sync.installed, self._sync.head_round
         if schedule is None or policy is None or head_round is None:
@@ -224,15 +239,15 @@ class Submitter:
         is_outage_new = now < self._link.first_failure_time + self._planner.round_seconds
         if self._link.has_outage and not is_outage_new:
             return None
-        if lag > schedule.max_version_lag or not self._outbox.has_capacity:
+        if lag > self._get_max_lag_rounds(schedule, policy) or not self._outbox.has_capacity:
             return None
         (previous_version, previous_round), self._previous_head = (
             self._previous_head,
             (policy.version, head_round),
         )
         version_count, round_count = policy.version - previous_version, head_round - previous_round
-        is_paused = not policy.version or 2 * version_count < round_count
         if round_count > 0:
+            self._is_paused = 2 * version_count < round_count
             weight = 1 - math.exp(-round_count / max(schedule.max_version_lag, 1))
             paused_fraction = min(max(1 - version_count / round_count, 0), 1)
             self._paused_fraction += weight * (paused_fraction - self._paused_fraction)
@@ -245,11 +260,11 @@ class Submitter:
             schedule,
             policy.version,
             lag,
-            is_paused,
+            not policy.version or self._is_paused,
             early_rounds,
             paused_rounds,
         )
-        min_base_version = max(policy.version + lag - schedule.max_version_lag, 0)
+        min_base_version = max(policy.version + min(lag - schedule.max_version_lag, 0), 0)
         return GradientRequest(policy, block_indexes, slot_round, min_base_version)
 
     def _is_usable(self, submission: Submission, outcome: Outcome) -> bool:

@@ -148,7 +148,7 @@ def _has_same_candidates(pulled: State, state: State) -> bool:
 def _append_result(
     committed: CommittedState, parent_index: int, result: RoundResult, candidates: list[Candidate]
 ) -> RoundCommit:
-    """An automatic rollback or change of the rotation precedes its paused round.
+    """An automatic rollback or change of the rotation precedes its round.
 
     A rollback is certain once its pause is appended.
     """
@@ -158,7 +158,7 @@ def _append_result(
         parent_index = yield from _append_body(committed, parent_index, pause)
         rollback = create_planned_entry(committed) if parent_index else None
         parent_index = (yield from _append_body(committed, parent_index, rollback)) if rollback else 0
-    elif result.has_too_few_rows and (change := create_rotation_change(committed)):
+    elif change := create_rotation_change(committed, result.has_too_few_rows):
         parent_index = yield from _append_body(committed, parent_index, change)
     is_appended = parent_index and (yield from _append_body(committed, parent_index, body, candidates))
     return body if is_appended else None

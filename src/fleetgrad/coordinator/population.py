@@ -16,6 +16,7 @@ from fleetgrad.coordinator.adversary_bound import find_max_window_rounds
 from fleetgrad.coordinator.committed import CommittedState
 from fleetgrad.coordinator.entries import Forecast
 from fleetgrad.coordinator.manifest import decode_manifest_table
+from fleetgrad.coordinator.row_delay import are_most_rows_slow
 from fleetgrad.coordinator.sampling import extend_sampling_plan, plan_sampled_windows
 from fleetgrad.coordinator.slots import choose_first_window_rounds, choose_window_rounds, plan_window_rounds
 from fleetgrad.coordinator.state import State
@@ -42,6 +43,8 @@ _MAX_EMPTY_FRACTION = 0.1
 """Of the population's slots in a round."""
 _MAX_WINDOW_DIVISOR = 4
 """Limits how far a shortage of rows can raise each agent's traffic."""
+_SLOW_ROW_ROUNDS, _SLOW_ROW_SEARCH_ROUNDS = 16, 60
+"""An agent whose rows are older than the first has already submitted for the slots of two usual windows."""
 
 
 def read_forecast(committed: CommittedState) -> Forecast:
@@ -107,7 +110,8 @@ def advance_forecast(
     """Return the next window's length and its forecast, given the `active_count` of the current window.
 
     If rounds may lack rows, later windows are cut, although that moves their slots. Most agents learn of it
-    at their slot in the next window, and the submissions of the others wait for a slot.
+    at their slot in the next window, and the submissions of the others wait for a slot. If most agents
+    would learn of it too late, announced windows stay: unused slots would cause further cuts.
     """
     state, config = committed.state, committed.state.config
     extrapolated_count = _extrapolate_active_count(committed, row_count)
@@ -139,9 +143,14 @@ def advance_forecast(
         max_rounds = _choose_max_window_rounds(state, forecast.population, active_count, row_count)
         max_rounds = max(max_rounds, next_rounds // _MAX_WINDOW_DIVISOR)
         min_rounds = config.min_window_rounds if _are_short_windows_unused(committed, forecast) else 1
-        target_rounds, *later_rounds = (
-            max(min(n, max_rounds), min_rounds) for n in (target_rounds, *later_rounds)
-        )
+        lengths = [target_rounds, *later_rounds]
+        cut_lengths = [max(min(n, max_rounds), min_rounds) for n in lengths]
+        if cut_lengths != lengths and are_most_rows_slow(
+            committed, _SLOW_ROW_ROUNDS, _SLOW_ROW_SEARCH_ROUNDS
+        ):
+            target_rounds = max(cut_lengths[0], config.min_window_rounds)
+        else:
+            target_rounds, *later_rounds = cut_lengths
     planned_rounds = plan_window_rounds(config, next_rounds, later_rounds, target_rounds)
     return next_rounds, replace(forecast, window_rounds=planned_rounds)
 

@@ -6,7 +6,8 @@ of a longer rotation cover every version that such a slot can have
 (journal/bugs/rounds/bound-3-pauses-on-slow-links.md).
 
 A change that moves the active block makes the submissions in transit stale. So while both rotations have the
-same active block, as in the first versions, slow rows alone are reason enough.
+same active block, as in the first versions, slow rows alone are reason enough. A new fleet does not
+wait for a pause, because that may come only after those versions.
 """
 
 from functools import lru_cache
@@ -20,19 +21,27 @@ from fleetgrad.coordinator.diagnosis import INACTIVE_BLOCK_RULE, decode_diagnosi
 from fleetgrad.coordinator.entries import Reconfiguration, Round
 from fleetgrad.coordinator.expected_agents import find_recent_agents
 from fleetgrad.coordinator.manifest import decode_manifest_table
+from fleetgrad.coordinator.row_delay import are_most_rows_slow
 from fleetgrad.coordinator.slots import Window
-from fleetgrad.protocol.messages import OutcomeCode, get_active_block
+from fleetgrad.protocol.messages import get_active_block
 
 _DEFAULT_ROTATION_VERSIONS = CoordinatorConfig().rotation_versions
 _MIN_HONEST_STALE_FRACTION = 0.1
 """Of the population, beyond `max_adversary_fraction`. About 7% of the default links need a third block."""
+_SLOW_ROW_MARGIN_ROUNDS = 3
+"""Rows count as slow this much before a rotation, so that they show within a fleet's first rotation."""
 _CHANGE_REASON = "automatic: submissions without the active block kept rounds paused"
-_SLOW_ROWS_REASON = "automatic: rounds pause, and most gradients take longer than a rotation to arrive"
+_SLOW_ROWS_REASON = "automatic: most gradients take about a rotation or longer to arrive"
 
 
-def create_rotation_change(committed: CommittedState) -> Reconfiguration | None:
-    """Return the entry body that doubles `rotation_versions`, if the previous window shows the need."""
+def create_rotation_change(committed: CommittedState, has_too_few_rows: bool) -> Reconfiguration | None:
+    """Return the entry body that doubles `rotation_versions`, if the previous window shows the need.
+
+    It keeps the active block unless the open round `has_too_few_rows`, so that round's step stays valid.
+    """
     state, config = committed.state, committed.state.config
+    if not has_too_few_rows and state.version >= config.rotation_versions:
+        return None
     # Any other value is an operator's choice, or the result of this change.
     is_default = config.rotation_versions == _DEFAULT_ROTATION_VERSIONS
     needs_prediction = config.rotation_versions < config.max_version_lag and state.spec.block_count > 2
@@ -43,9 +52,10 @@ def create_rotation_change(committed: CommittedState) -> Reconfiguration | None:
         get_active_block(state.version, longer_rotation, state.spec.block_count) == state.active_block
     )
     max_stale_fraction = config.max_adversary_fraction + _MIN_HONEST_STALE_FRACTION
-    if keeps_block and _are_most_rows_slow(committed):
+    delay_rounds = config.rotation_versions - _SLOW_ROW_MARGIN_ROUNDS
+    if keeps_block and are_most_rows_slow(committed, delay_rounds, searched_rounds=1):
         reason = _SLOW_ROWS_REASON
-    elif _compute_stale_fraction(committed, state.windows[0]) > max_stale_fraction:
+    elif has_too_few_rows and _compute_stale_fraction(committed, state.windows[0]) > max_stale_fraction:
         reason = _CHANGE_REASON
     else:
         return None
@@ -53,21 +63,6 @@ def create_rotation_change(committed: CommittedState) -> Reconfiguration | None:
         return None
     changed = replace(config, rotation_versions=longer_rotation)
     return Reconfiguration(changed, ("rotation_versions",), reason)
-
-
-def _are_most_rows_slow(committed: CommittedState) -> bool:
-    """Return True if the previous round's step had mostly rows of versions replaced over a rotation earlier.
-
-    Most rows of a committed round are honest, so adversaries cannot cause this.
-    """
-    state = committed.state
-    if next(committed.iterate_rounds(state.round_index - 1)).step is None:
-        return False
-    rounds = list(committed.iterate_rounds(max(state.round_index - 1 - state.config.rotation_versions, 0)))
-    earlier_version = min(body.step.version for body in rounds if body.step) - 1
-    table = decode_manifest_table(rounds[-1].manifest)
-    base_versions = table["base_version"][table["code"] == OutcomeCode.APPLIED]
-    return bool(2 * (base_versions < earlier_version).sum() > len(base_versions))
 
 
 def _has_assigned_rotation(committed: CommittedState) -> bool:

@@ -29,6 +29,8 @@ from fleetgrad.coordinator.slots import (
 HORIZON_ROUNDS = 72
 """Long enough for links of 600 s. A longer one would add more departed agents to each cohort."""
 _SAMPLE_SIZE_FACTOR = 12
+_MIN_SAMPLE_SIZE = 120
+"""In a much smaller sample, chance alone often raises the adversary bound to half of the rows."""
 _START_FACTOR = 4 / 3
 """Of the sample size. Sampling starts above it, and ends below the sample size, so it does not alternate."""
 _WITHDRAWAL_FACTOR = 3
@@ -37,7 +39,8 @@ _WITHDRAWAL_FACTOR = 3
 
 def get_sample_size(config: CoordinatorConfig) -> int:
     """Return the rows that a sampled round aims for: 3,000 by default."""
-    return _SAMPLE_SIZE_FACTOR * config.target_round_size
+    min_size = _MIN_SAMPLE_SIZE if config.max_adversary_fraction else 1
+    return max(_SAMPLE_SIZE_FACTOR * config.target_round_size, min_size)
 
 
 def _list_round_windows(window: Window, planned_rounds: tuple[int, ...], last_round: int) -> list[Window]:
