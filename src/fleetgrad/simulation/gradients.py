@@ -87,6 +87,10 @@ class Trainer:
         self._policies: dict[int, Coefficients] = {}
         self._get_parameters = lru_cache(_CACHED_PARAMETER_COUNT)(self.basis.reconstruct)
 
+    def share_attacks(self, other: "Trainer") -> None:
+        """Use the attack objects of `other`, which records their outcomes."""
+        self._attacks = other._attacks
+
     def is_adversary(self, member_index: int) -> bool:
         return member_index < self._adversary_count
 
