@@ -6,6 +6,7 @@ from fleetgrad.simulation.runner import simulate_scenario
 from tests.agent.harness import SMALL_SPEC, Controller, World
 from tests.agent.test_outage import list_submission_times, run_until_before_slot
 from tests.coordinator.test_cohorts import create_fleet
+from tests.simulation.test_slow_fleet import list_commit_flags
 
 
 @pytest.mark.slow
@@ -49,3 +50,11 @@ def test_sampled_fleet_that_falls_to_a_third_commits_most_rounds():
     fleet.honest_count //= 3
     fleet.is_online[fleet.usual_hostile_count // 3 : fleet.hostile_count] = False
     assert fleet.run_rounds(24) > 12
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(900)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bound-3: an outage also costs later slots")
+def test_fleet_on_600_second_links_commits_most_rounds_after_an_outage():
+    outage = "replica_outages=[{start_hours=1, duration_seconds=600}]"
+    assert sum(list_commit_flags("hours=1.55", outage)[145:185]) >= 32

@@ -22,3 +22,39 @@ A default of 60 was not chosen. It would halve the blocks trained per hour in ev
 A slow fleet that did not pause in its first 30 versions, or that an earlier release started, has only the late trigger.
 
 **Test.** `test_slow_rows_double_the_rotation_before_any_lacks_the_block`.
+
+## Second fix: four more causes at the start
+
+A trace of each round's rows, unused slots and bound showed that the guess above was wrong: the devices had joined, and then left their slots unused.
+
+| Cause | Fix |
+|---|---|
+| Unused slots made the learner cut announced windows to 2 rounds. Agents heard of that 20 rounds later, and their answer took 20 more, so more slots were unused | If most rows of the last step are over 16 rounds old, announced windows stay, and later ones are no shorter than `min_window_rounds` |
+| One `PAUSED` stopped an agent's submissions for a round trip, which paused rounds 40 rounds later | A slow link stops only if a query sent after the first `PAUSED` gets another |
+| A policy over 60 rounds old was not used, although paused rounds add no version. Rounds 82 to 97 had a third of their rows | While most rounds pause, a very slow link uses it for 90 rounds. Not in a sampled fleet, whose placeholders rely on the limit |
+| Two gradients on the same head counted as a fleet that does not pause, so the second lacked the active block | The previous estimate stays |
+
+A fleet that now commits early passed version 30 without a pause, and so missed the longer rotation. A new fleet therefore gets it as soon as most rows are over 27 rounds old.
+The adversary bound and the pause rule are unchanged. Both new rules of the learner need most rows of a committed step, which a fifth cannot supply.
+
+The same fleet, seed 0, one run each. The figures are the versions in rounds 59 to 203, of 145.
+
+| Changes | Versions | Honest refusals |
+|---|---|---|
+| None | 68 | 10% |
+| `PAUSED` and the blocks | 92 | 4% |
+| The windows alone, which is what earlier firmware gets | 96 | 11% |
+| Those three | 109 | 0.3% |
+| And the older policy, but the rotation only after a pause | 68 | 24% |
+| **All** | 129 | 5% |
+| Failed: the three, and no short windows while a new cluster awaits its agents | 65 | 29% |
+
+With all of them, 113 of the 114 rounds from round 90 on commit, against 63. Counting two `PAUSED` replies did not work, because a fetch and its copy both bring one.
+
+**Cost.** In a long pause, a slow link submits for one more round trip. A slow fleet that shrinks gets shorter windows only after 60 rounds, and none below `min_window_rounds`.
+
+**Open.** After an outage of 10 minutes, a third of the next 50 rounds commit, and then all. Before, the pauses lasted for about 70 rounds.
+The outage loses fetches and submissions of slots up to 50 rounds later, and the bound must treat their agents as cut off. The paused rounds' rows are applied later.
+An older policy on every slow link gained 3 versions. Neither ignoring the outage nor dropping the backoff on such links gained more than one, so none was kept.
+
+**Test.** `tests/simulation/test_slow_fleet.py`, and those that name bound-3 in `tests/coordinator/test_rotation.py` and `tests/agent/test_outage.py`. The open part is in `tests/known_issues/test_paused_rounds.py`.

@@ -16,3 +16,15 @@ Any rule that resumes the first fleet sooner gives the second fleet's adversarie
 The other cases of listed-11 (a short absence, a key replacement, low delivery, tiny samples) were not examined.
 
 **Test.** `test_sampled_fleet_that_falls_to_a_third_commits_most_rounds` is expected to fail: none of the first 24 rounds commits.
+
+## The other cases
+
+| Case | Result |
+|---|---|
+| A sample of 48 | **Fixed.** Chance alone raised the bound to half of the rows. The sample size is now at least 120, unless `max_adversary_fraction` is 0. With 20,000 online, samples of 48, 120 and 240 committed 150, 240 and 240 of 240 rounds. With 80% of the honest rows delivered, 120 committed 117 of 120 |
+| Delivery below 55% | The same ambiguity: the devices that get through may include all adversaries, which are up to 30% of the population |
+| A key replacement | The same. In the one observation, half of the devices needed 263 s for the new key, and 9 rounds are 270 s. Not run again |
+| A short absence | In the one observation, half of the usual rows arrived, and the run ended after 4 rounds. If the same devices return, `test_first_round_after_an_outage_commits` shows no later pause |
+
+**No fix is possible for the rest.** `test_shrunken_fleet_pauses_because_a_cut_off_one_sends_the_same_requests` has one sequence of requests and two hostile sets, each at most a fifth of the fleet.
+One supplies 20% of the rows and the other 60%. A rule sees only the requests, so it commits for both or for neither, and only the pause is safe for both.
