@@ -58,3 +58,6 @@ The outage loses fetches and submissions of slots up to 50 rounds later, and the
 An older policy on every slow link gained 3 versions. Neither ignoring the outage nor dropping the backoff on such links gained more than one, so none was kept.
 
 **Test.** `tests/simulation/test_slow_fleet.py`, and those that name bound-3 in `tests/coordinator/test_rotation.py` and `tests/agent/test_outage.py`. The open part is in `tests/known_issues/test_paused_rounds.py`.
+
+**It also exceeded the bound.** With 100 devices on these links and a fifth on fast ones, the unused honest slots lowered the population as in [recorded-3](recorded-3-adversary-bound-exceeded.md).
+In three hours, 69 of 236 versions exceeded the bound. With the fixes, 0 of 244 did, and 1 of 346 in four hours on another seed. A model that worked on the learner found this.
