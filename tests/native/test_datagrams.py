@@ -1,6 +1,7 @@
 import ctypes
 import os
 import random
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -10,6 +11,7 @@ import pytest
 from nacl.bindings import crypto_aead_xchacha20poly1305_ietf_encrypt
 
 from fleetgrad.native import datagrams
+from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE
 from tests.native import fuzz_datagrams
 
 
@@ -66,3 +68,13 @@ def test_random_input_causes_no_sanitizer_report(tmp_path):
     iteration_count = os.environ.get("FUZZ_ITERATION_COUNT", "600")
     command = [sys.executable, fuzz_datagrams.__file__, tmp_path / "checked.so", iteration_count]
     subprocess.run(command, env=os.environ | variables, check=True)
+
+
+def test_native_buffer_is_one_byte_larger_than_max_datagram_size():
+    """review-13 (0.8.0). A larger one would overrun `ReceiveBuffer`."""
+    with socket.socket(type=socket.SOCK_DGRAM) as receiver, socket.socket(type=socket.SOCK_DGRAM) as sender:
+        receiver.bind(("127.0.0.1", 0))
+        sender.sendto(bytes(2 * MAX_DATAGRAM_SIZE), receiver.getsockname())
+        receiver.recv(1, socket.MSG_PEEK)
+        [datagram], _, _ = datagrams.ReceiveBuffer(4).receive_datagrams(receiver.fileno())
+    assert len(datagram) == MAX_DATAGRAM_SIZE + 1

@@ -37,7 +37,7 @@ from tests.server.harness import JOB, run_command
 
 
 class _UnavailableTable:
-    async def search_labels(self, search):
+    async def search_labels(self, search, reads_revocations=False):
         raise api.UnavailableError("the device table is catching up with the log")
 
     async def run_query(self, query, waits_for_peers=True):

@@ -333,3 +333,22 @@ def test_slow_calls_lower_the_concurrency(monkeypatch, max_call_seconds, expecte
     for result in client_pipeline.map_concurrently(str, items, 6):
         results.append(result)
     assert (results, max(pending_counts)) == (list(map(str, range(40))), expected_count)
+
+
+def test_enrolment_that_has_a_contender_leaves_an_overdue_round_its_full_priority(pipeline, monkeypatch):
+    """observed-3. The contender may be another enrolment, which takes the index that this one yields."""
+    admin, clock = pipeline.replicas[0].service, [service.BRIEF_PRIORITY_SECONDS + 1]
+
+    async def advance_clock(seconds):
+        clock[0] += 1
+
+    monkeypatch.setattr(service, "ROUND_PRIORITY_SECONDS", 3)
+    monkeypatch.setattr(service, "time", SimpleNamespace(monotonic=lambda: clock[0]))
+    monkeypatch.setattr(service, "asyncio", SimpleNamespace(sleep=advance_clock))
+    admin._follower.clock.close_time = 0
+    for has_contender, expected_time in ((False, 1), (True, 3)):
+        admin._pacer.has_contender = lambda _, result=has_contender: asyncio.sleep(0, result)
+        pipeline.run_coroutine(
+            admin._wait_for_enrolment_turn(api.EnrolDevices(api.WriteId(bytes(16), 1), []))
+        )
+        assert clock == [expected_time]

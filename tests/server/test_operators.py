@@ -7,6 +7,7 @@ import os
 import shutil
 import ssl
 from typing import get_args
+from urllib.parse import urlsplit
 
 import msgspec
 import pytest
@@ -23,6 +24,7 @@ from fleetgrad.server import tls
 from fleetgrad.server.admin import access, api
 from fleetgrad.server.admin.api import AccessDeniedError
 from fleetgrad.server.admin.changes.writes import plan_write
+from fleetgrad.server.admin.dashboard.proxy import DashboardProxy
 from fleetgrad.server.admin_client import AdminClient
 from fleetgrad.server.devices.service import PAGES_PATH
 from tests.server.harness import JOB, enrol_wire_device, run_command
@@ -94,6 +96,7 @@ def list_requests(admin):
             api.FindDevices(["absent"]),
             api.ListDevices({}, False, 0, 1),
             api.LookUpDevices(["absent"]),
+            api.LookUpIndexes(["absent"]),
             api.SelectDevices({}, False, 0, 1),
             api.SelectIndexes({}, False, 0, 1),
             api.GetLogFormat(),
@@ -308,6 +311,9 @@ def test_directory_that_trusts_no_replica_gets_an_explanation_without_retries(di
     (directory / "credentials" / tls.REPLICA_AUTHORITY_FILE).write_bytes(authority)
     with pytest.raises(api.UnavailableError, match="every operator needs a new directory"):
         AdminClient(directory, timeout_seconds=math.inf).get_head_index()
+    with DashboardProxy({"data": AdminClient(directory).get_dashboard}) as proxy:  # dashboard-3 (0.8.0)
+        status, _, body = proxy.create_response(f"{urlsplit(proxy.url).path}data")
+    assert status == 401 and b"every operator needs a new directory" in body
 
 
 class Operators:

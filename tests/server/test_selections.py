@@ -47,7 +47,7 @@ class RacingTable:
                 return asyncio.run(answer_device_request(self._cluster, self, request))
         return answer(request)
 
-    async def search_labels(self, search):
+    async def search_labels(self, search, reads_revocations=False):
         if self.relabelled_names and self._rng.random() < 0.3:
             raise api.UnavailableError("the device table is catching up with the log")
         self._table.follow_log(self._cluster.archive)
@@ -247,3 +247,29 @@ def test_entries_share_a_command_id_only_within_one_command(cluster, monkeypatch
         assert len({entry.commit_id for entry in entries}) == len(entries) > 1
         command_ids += {entry.command_id for entry in entries}
     assert len(command_ids) == len(set(command_ids)) == 5
+
+
+@pytest.mark.parametrize("knows_indexes", [True, False])
+def test_revocation_by_file_checks_every_name_and_begins_with_a_small_entry(
+    cluster, monkeypatch, knows_indexes
+):
+    """full-1 (0.8.0). Release 0.8.0 lacks `LookUpIndexes`."""
+    monkeypatch.setattr(admin_client, "_FIRST_STOP_PAGE_SIZE", 2)
+    enrol_devices(cluster, {f"d{index}": "north" for index in range(1, 9)})
+    cluster.run_command("agents", "revoke", "d5")
+    path, head_index = cluster.root / "names.csv", cluster.archive.head_index
+
+    def intercept_request(request, answer):
+        if isinstance(request, api.LookUpIndexes) and not knows_indexes:
+            raise UnknownRequestError("unknown")
+        return answer(request)
+
+    cluster.intercept = intercept_request
+    path.write_text("name\nd7\nd2\nd5\nd1\nd4\nd7\nd9\n")
+    with pytest.raises(InputError, match="'d9' is not enrolled; nothing was changed"):
+        cluster.run_command("agents", "revoke", "--file", path)
+    path.write_text("name\nd7\nd2\nd5\nd1\nd4\nd7\n")
+    counts = cluster.run_command("agents", "revoke", "--file", path)
+    assert counts == {"revoked_count": 4, "already_revoked_count": 1}
+    entries = cluster.archive.iterate_entries(head_index + 1, cluster.archive.head_index)
+    assert [entry.body.agent_indexes for entry in entries] == [[1, 2], [4, 7]]

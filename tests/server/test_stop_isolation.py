@@ -244,3 +244,19 @@ def test_table_that_a_shutdown_left_behind_the_log_answers_no_query(process, mon
     query = process.devices.run_query(lambda _, view: view.permissions.log.device_count, False)
     with pytest.raises(api.UnavailableError, match="is stopping"):
         asyncio.run_coroutine_threadsafe(query, process.loop).result(TIMEOUT_SECONDS)
+
+
+def test_only_a_stream_of_revocations_yields_to_an_overdue_round(process, monkeypatch):
+    """limits-4 (0.8.0)."""
+    cluster, waits = process.cluster, []
+    cluster.run_command("agents", "enrol", cluster.write_devices({f"d{i}": "east" for i in range(5)}))
+
+    async def record_wait(request, is_isolated):
+        waits.append("brief" if is_isolated else "recurring")
+
+    monkeypatch.setattr(process.service, "_wait_for_due_round", record_wait)
+    monkeypatch.setattr(service, "ROUND_PRIORITY_SECONDS", 1000)
+    process.service._follower.clock.close_time = 0.0
+    for index in range(5):
+        cluster.run_command("agents", "revoke", f"d{index}")
+    assert waits == ["brief"] * 3 + ["recurring"] * 2

@@ -4,6 +4,9 @@ A model reviewer measured 1.0 s for a gateway's first lookup after 1,000 rounds 
 
 **Cause.** `get_highest_sequences` reads two partitions on the event loop. `datagrams.c` states its own `BUFFER_SIZE`, which nothing compares with `MAX_DATAGRAM_SIZE`. Nothing observes the accept task of `server/connections.py`.
 
-**Open.** No fix was attempted. The fixes to try are to load the sequences before a gateway serves, to compare the sizes at load time, and to end the process if that task ends.
+**Fix.** A gateway loads the sequences before it binds its port. A failed accept task ends the body of `serve_routes` with its error, and thus the process. Both buffer sizes are constants of one release, so a test compares them.
 
-**Test.** None: the first needs that many rows, and the others have no known trigger.
+**Cost.** A gateway starts up to 1 s later. The load with 3,000,000 rows was not measured again.
+
+**Test.** `test_gateway_loads_the_sequences_before_it_binds_its_port` in tests/server/test_gateway_start.py, `test_failed_accept_task_ends_its_server_with_the_error` in tests/cluster/test_shutdown.py, and
+`test_native_buffer_is_one_byte_larger_than_max_datagram_size` in tests/native/test_datagrams.py, which is a guard and passed before.

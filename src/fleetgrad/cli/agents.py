@@ -154,18 +154,28 @@ def list_suspects(
     print_result(suspects, as_json)
 
 
+def _read_names(
+    client: AdminClient, names: list[str] | None, label: list[str] | None, file: Path | None
+) -> list[str]:
+    """Return no name if the devices are selected by `label`."""
+    if sum(map(bool, (names, label, file))) != 1:
+        raise InputError("select devices in exactly one way: by names, by --label or by --file")
+    if not file:
+        return names or []
+    refuse_switch_columns(table := read_device_table(client, file), is_selection=True)
+    if not table.columns["name"]:
+        raise InputError(f"no device matches {file}")
+    return table.columns["name"]
+
+
 def _select_devices(
     client: AdminClient, names: list[str] | None, label: list[str] | None, file: Path | None
 ) -> Iterator[list[DeviceRecord]]:
     """Yield batches, so that the command takes effect before a label's search has ended."""
-    if sum(map(bool, (names, label, file))) != 1:
-        raise InputError("select devices in exactly one way: by names, by --label or by --file")
+    names = _read_names(client, names, label, file)
     if label:
         batches = filter(None, client.iterate_selection(parse_labels(label)))
     else:
-        if table := file and read_device_table(client, file):
-            refuse_switch_columns(table, is_selection=True)
-        names = table.columns["name"] if table else names or []
         devices = client.find_devices(names, includes_reports=False)
         if unknown_names := set(names).difference(devices):
             raise InputError(f"name={min(unknown_names)!r} is not enrolled; nothing was changed")
@@ -233,10 +243,8 @@ def revoke_devices(
             if not any(result):
                 raise InputError(f"no device matches {label}")
         else:
-            [devices], other_spellings = _select_devices(client, names, label, file), set()
-            client.revoke_devices([device.name for device in devices], reason)
-            earlier_count = sum(device.is_revoked for device in devices)
-            revoked_count = len(devices) - earlier_count
+            names, other_spellings = _read_names(client, names, label, file), set()
+            revoked_count, earlier_count = client.revoke_enrolled_devices(names, reason)
         print_result({"revoked_count": revoked_count, "already_revoked_count": earlier_count}, as_json)
     if other_spellings:
         raise InputError(

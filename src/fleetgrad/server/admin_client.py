@@ -9,8 +9,11 @@ import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from functools import partial, wraps
+from itertools import compress
 from pathlib import Path
 from typing import Any, Concatenate, NamedTuple, ParamSpec, TypeVar, cast
+
+import numpy as np
 
 from fleetgrad.agent.identity import ReplicaAddress
 from fleetgrad.config.migration import migrate_job
@@ -427,6 +430,16 @@ class AdminClient:
         pages = map_concurrently(find_batch, batches, _LOOKUP_DEPTH if len(batches) > 1 else 1)
         return {record.name: record for page in pages for record in page}
 
+    def _look_up_indexes(self, names: list[str]) -> documents.IndexLookup:
+        try:
+            return self.send_request(api.LookUpIndexes(names), documents.IndexLookup)
+        except UnknownRequestError:  # release 0.8.0 lacks it
+            devices = self.find_devices(names)
+        return documents.IndexLookup(
+            [devices[name].agent_index if name in devices else 0 for name in names],
+            sum(device.is_revoked for device in devices.values()),
+        )
+
     def get_device(self, name: str) -> DeviceRecord:
         for record in self.find_devices([name]).values():
             return record
@@ -548,11 +561,31 @@ class AdminClient:
     @_confirm_write
     def revoke_devices(self, names: Iterable[str], reason: str = "") -> int:
         """Revoke devices permanently, with their pending submissions. Return how many are newly revoked."""
+        return self._commit_revocations(names, reason)
+
+    def _commit_revocations(self, names: Iterable[str], reason: str) -> int:
         revoked_count = 0
         for batch in split_into_requests(names):
             request = api.RevokeDevices(self._create_stop_id(), batch, reason)
             revoked_count += self.send_request(request, WriteResult).device_count
         return revoked_count
+
+    @_confirm_write
+    def revoke_enrolled_devices(self, names: Iterable[str], reason: str = "") -> tuple[int, int]:
+        """As `revoke_devices`, unless a name is not enrolled. Return (revoked_count, already_revoked_count).
+
+        The devices are revoked in order of enrolment, so that an entry rewrites few pages of an archive.
+        """
+        names = list(dict.fromkeys(names))
+        lookups = list(map_concurrently(self._look_up_indexes, split_into_requests(names), _LOOKUP_DEPTH))
+        agent_indexes = np.array([index for lookup in lookups for index in lookup.agent_indexes], np.int64)
+        if unknown_names := list(compress(names, agent_indexes == 0)):
+            raise InputError(f"name={min(unknown_names)!r} is not enrolled; nothing was changed")
+        order = agent_indexes.argsort()
+        for page in np.split(order, range(_FIRST_STOP_PAGE_SIZE, len(order), api.MAX_PAGE_SIZE)):
+            self._commit_revocations([names[index] for index in page.tolist()], reason)
+        earlier_count = sum(lookup.revoked_count for lookup in lookups)
+        return len(names) - earlier_count, earlier_count
 
     @_confirm_write
     def revoke_labelled_devices(self, labels: Mapping[str, str], reason: str = "") -> LabelRevocation:

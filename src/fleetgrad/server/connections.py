@@ -5,7 +5,7 @@ import contextlib
 import socket
 import ssl
 from collections.abc import AsyncIterator, Iterable
-from typing import Any, TypeVar
+from typing import Any, NoReturn, TypeVar
 
 import aiohttp
 import msgspec
@@ -85,6 +85,8 @@ async def serve_routes(
 ) -> AsyncIterator[None]:
     """Serve `routes` for the duration of the context. No handler outlives it.
 
+    If the port can no longer accept connections, the context's body ends with that error.
+
     aiohttp's cleanup does not cancel a handler whose client has disconnected. That handler would go on to use
     what the caller closes next, such as its client session.
     """
@@ -107,11 +109,21 @@ async def serve_routes(
         with bind_socket(host, port) as listener:
             listener.listen(socket.SOMAXCONN)
             accept_task = asyncio.create_task(accept_connections(listener, runner.server, ssl_context))
+            owner_task = asyncio.current_task()
+
+            def cancel_owner(task: asyncio.Task[NoReturn]) -> None:
+                if owner_task and not task.cancelled():
+                    owner_task.cancel()
+
+            accept_task.add_done_callback(cancel_owner)
             try:
                 yield
             finally:
+                accept_task.remove_done_callback(cancel_owner)
                 accept_task.cancel()
                 await asyncio.wait([accept_task])
+                if not accept_task.cancelled():
+                    accept_task.result()
     finally:
         try:
             await runner.cleanup()

@@ -45,7 +45,7 @@ def _convert_record(convert: Callable[[Archive, Entry], Result], path: Path, rec
 class EnrolmentPool:
     """The children exist while large enrolments keep arriving. They also end with the calling thread."""
 
-    def __init__(self, niceness: int = 5) -> None:
+    def __init__(self, niceness: int = 15) -> None:
         """With a positive `niceness`, a stop and the gateways get the CPU first."""
         self._niceness = niceness
         self._process_count = max(count_threads() // 2, 1)

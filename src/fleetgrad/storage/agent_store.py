@@ -20,7 +20,7 @@ from fleetgrad.coordinator.entries import Device
 from fleetgrad.protocol.envelope import hash_device_names
 from fleetgrad.storage.archive_database import ArchiveDatabase, encode_json
 from fleetgrad.storage.archive_schema import AGENT_CHECKSUM, AGENT_CHECKSUM_TEXT, compute_agent_checksum
-from fleetgrad.storage.label_search import join_conditions, match_agent, match_json_member
+from fleetgrad.storage.label_search import join_conditions, match_agent, match_exact_label, match_json_member
 
 _LABEL_ENCODER = msgspec.json.Encoder(order="sorted")
 _ROWS_PER_STATEMENT = 200
@@ -260,16 +260,18 @@ class AgentStore:
         """Return the distinct possible spellings of `labels` in (`after_index`, `last_index`]."""
         has_labels = join_conditions("AND", list(map(match_agent, labels.items())))
         is_similar = join_conditions("OR", list(map(match_json_member, labels.items())))
+        is_exact = join_conditions("AND", list(map(match_exact_label, labels.items())))
         rows = self._database.fetch_rows(
-            "SELECT DISTINCT (SELECT json_group_object(key, value) FROM json_each(labels_json) "
-            f"WHERE {is_similar.text}) FROM agents "
+            f"SELECT DISTINCT CASE WHEN {is_exact.text} THEN NULL ELSE (SELECT json_group_object(key, value) "
+            f"FROM json_each(labels_json) WHERE {is_similar.text}) END FROM agents "
             f"WHERE agent_index > ? AND agent_index <= ? AND {has_labels.text}",
+            *is_exact.parameters,
             *is_similar.parameters,
             after_index,
             last_index,
             *has_labels.parameters,
         )
-        return [msgspec.json.decode(text) for (text,) in rows]
+        return [msgspec.json.decode(text) if text else labels for (text,) in rows]
 
     def scan_key_holders(self, agent_indexes: Sequence[int]) -> list[int]:
         """Return the devices that have the public key of one of `agent_indexes`."""

@@ -274,8 +274,13 @@ class EtcdClient:
     def _start_request(self, request: Coroutine[Any, Any, Response]) -> asyncio.Task[Response]:
         task = asyncio.create_task(request)
         self._requests.add(task)
-        task.add_done_callback(self._requests.discard)
+        task.add_done_callback(self._discard_request)
         return task
+
+    def _discard_request(self, task: asyncio.Task[Any]) -> None:
+        self._requests.discard(task)
+        if not task.cancelled():
+            task.exception()  # its caller may have ended and closed the session
 
     async def _fetch_leader_term(self) -> int | None:
         """Return the member's Raft term, or None if it has no leader. Concurrent calls share a request."""

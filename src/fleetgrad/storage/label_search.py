@@ -51,8 +51,15 @@ def match_agent(label: Label) -> Condition:
     """For a row of `agents`. The test of the text is much faster than parsing it."""
     globs = [f"*:{_create_glob(encode_json(form))}*" for form in _list_forms(label[1])]
     text = join_conditions("OR", [Condition("labels_json GLOB ?", [glob]) for glob in globs])
-    member = match_json_member(label)
+    exact, member = match_exact_label(label), match_json_member(label)
     return Condition(
-        f"CASE WHEN {text.text} THEN EXISTS (SELECT 1 FROM json_each(labels_json) WHERE {member.text}) END",
-        text.parameters + member.parameters,
+        f"CASE WHEN NOT {text.text} THEN 0 WHEN {exact.text} THEN 1 "
+        f"ELSE EXISTS (SELECT 1 FROM json_each(labels_json) WHERE {member.text}) END",
+        text.parameters + exact.parameters + member.parameters,
     )
+
+
+def match_exact_label(label: Label) -> Condition:
+    """For a row of `agents`. It parses no JSON, and holds only for that spelling."""
+    member = ":".join(map(encode_json, label))
+    return join_conditions("OR", [Condition("instr(labels_json, ?)", [start + member]) for start in "{,"])

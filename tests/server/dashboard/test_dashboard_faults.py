@@ -11,7 +11,7 @@ from fleetgrad.deployment.addresses import assign_addresses
 from fleetgrad.deployment.creation import create_cluster
 from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api, documents
-from fleetgrad.server.admin.client.transport import AdminTransport
+from fleetgrad.server.admin.client.transport import AdminTransport, UntrustedClusterError
 from fleetgrad.server.admin.dashboard.source import DashboardSource
 from fleetgrad.server.admin_client import AdminClient
 from tests.cluster.harness import wait_until
@@ -20,7 +20,12 @@ from tests.server.harness import JOB
 
 
 @pytest.mark.parametrize(
-    ("error_type", "expected_label"), [(api.AccessDeniedError, "Access denied"), (InputError, "Refused")]
+    ("error_type", "expected_label"),
+    [
+        (api.AccessDeniedError, "Access denied"),
+        (UntrustedClusterError, "Access denied"),
+        (InputError, "Refused"),
+    ],
 )
 def test_refusal_is_shown_with_its_cause_and_not_as_an_outage(viewer, page, error_type, expected_label):
     def get_dashboard():

@@ -6,11 +6,12 @@ from functools import partial
 
 from fleetgrad.bench.soak_study.rounds import RoundGenerator
 from fleetgrad.config.coordinator import CoordinatorConfig
+from fleetgrad.config.labels import find_spelling, fold_labels
 from fleetgrad.coordinator.entries import Device, Enrolment, Genesis, Revocation
 from fleetgrad.coordinator.state import create_entry
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.monitoring.round_statistics import EMPTY_CENSUS, RoundStatistics
-from fleetgrad.server.admin.queries.selection import search_table, select_devices
+from fleetgrad.server.admin.queries.selection import list_spellings, search_table, select_devices
 from fleetgrad.server.devices import columns
 from fleetgrad.server.devices.summary import create_label_census, summarize_rollout
 from fleetgrad.server.devices.table import DeviceTable
@@ -80,3 +81,27 @@ def test_search_needs_every_enrolment_and_revocation_but_no_other_entry(cluster)
     assert search_devices(True) == []
     cluster.counting.update_table()
     assert search_devices(True) == [[1]]
+
+
+def test_search_by_label_waits_for_no_revocation_and_no_rebuild(cluster):
+    """scale-3 (0.8.0)."""
+    table, archive = cluster.counting.table, cluster.coordinator.archive
+    search = partial(search_table, api.SelectDevices({"site": "a"}, False, 0, 100))
+    cluster.set_labels([0, 2], site="a")
+    with table._devices_lock:  # as while an enrolment is applied
+        assert table.search_devices(search, archive, reads_revocations=False) == []
+    cluster.counting.update_table()
+    cluster.commit_commands("revoke")
+    [result] = table.search_devices(search, archive, reads_revocations=False)
+    assert result.agent_indexes == [1, 3]
+
+
+def test_scan_of_the_archive_finds_each_spelling_that_a_device_has():
+    texts = ["a", "A", "ab", 'a"', "\\", "\u00c4", "\u00e4"]
+    label_sets = [{"k": x, "m": y} for x in texts for y in "aA"] + [{'x"k': "b"}, {"xk": "b"}, {"K": "b"}]
+    coordinator = Coordinator(0)
+    coordinator.commit(Enrolment([Device(f"d{i}", bytes(32), s) for i, s in enumerate(label_sets)]))
+    for labels in [{"k": text} for text in (*texts, "b", "B", "AB")] + [{"m": "a", "k": "ab"}]:
+        expected = filter(None, (find_spelling(other, fold_labels(labels)) for other in label_sets))
+        spellings = list_spellings(coordinator.archive, api.ListLabelSpellings(labels, 0)).spellings
+        assert {frozenset(s.items()) for s in spellings} == {frozenset(s.items()) for s in expected}

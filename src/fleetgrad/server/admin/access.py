@@ -81,6 +81,7 @@ _REQUEST_TYPES = {
         api.ListSuspects,
         api.ListVersions,
         api.LookUpDevices,
+        api.LookUpIndexes,
         api.ReadEntries,
         api.ReadReplicaEntries,
         api.ReadRolloutEntries,

@@ -195,6 +195,12 @@ class LookUpDevices(_Request):
     names: list[str]
 
 
+class LookUpIndexes(_Request):
+    """The check that precedes a large revocation. It reads only the indexes of the devices' IDs."""
+
+    names: list[str]
+
+
 class SelectDevices(_Request):
     """One page of the devices that have a spelling of `labels`. See `queries.selection`."""
 
@@ -512,7 +518,7 @@ LogQuery = (
     | GetVersion
     | ListAdminEntries
 )
-DeviceLookup = LookUpDevices | SelectDevices | SelectIndexes | ListLabelSpellings
+DeviceLookup = LookUpDevices | LookUpIndexes | SelectDevices | SelectIndexes | ListLabelSpellings
 DeviceQuery = FindDevices | ListDevices | DeviceLookup
 Request = (
     GetStatus

@@ -165,6 +165,12 @@ class DevicePage(msgspec.Struct, frozen=True):
     """If False, the page lacks any device whose labels are damaged in this replica's archive."""
 
 
+class IndexLookup(msgspec.Struct):
+    agent_indexes: list[int]
+    """One for each name of the request. It is 0 if the name is not enrolled."""
+    revoked_count: int
+
+
 class IndexPage(msgspec.Struct, frozen=True):
     """As `DevicePage`, for a revocation. It lists only the devices with the requested letter case."""
 

@@ -10,6 +10,7 @@ import logging
 import math
 import os
 import time
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterator
 
 import msgspec
@@ -64,6 +65,9 @@ BRIEF_PRIORITY_SECONDS = 0.5
 """The same for a stop or a change of the rollout, which must commit within 2 s, and for an enrolment, after
 which the learner reuses its step."""
 
+_MAX_PREEMPTING_STOP_COUNT = 3
+"""This many revocations or quarantines may each discard the step of one overdue round, however close they
+follow an earlier one. Further ones yield, so that a stream of them cannot starve it."""
 _KEY_HISTORY_INTERVAL_SECONDS = 2.0
 _DISCONNECTION_POLL_SECONDS = 0.1
 _DECODER = msgspec.msgpack.Decoder(api.Request)
@@ -141,6 +145,8 @@ class AdminService:
         self._pacer = BulkWritePacer(log, self._read_archived_index, repository.list_peer_archivers)
         self._device_stop_time = -math.inf
         """When this replica last committed a revocation or a quarantine."""
+        self._preempted_rounds = deque[int](maxlen=_MAX_PREEMPTING_STOP_COUNT)
+        """The overdue round at each of the last such commits that had one, other than a further page."""
         self._key_history = KeyHistory(config.devices_path / "key-history")
         self._releases = releases
 
@@ -262,17 +268,22 @@ class AdminService:
             keys.current.generation if keys else 0,
         )
 
-    async def _wait_for_due_round(self, request: api.WriteRequest, is_isolated: bool = False) -> None:
+    async def _wait_for_due_round(
+        self, request: api.WriteRequest, is_isolated: bool = False, has_contender: bool = False
+    ) -> None:
         """The priority recurs, so that a stream of writes cannot starve a late round.
 
         A pause or a share of 0 waits only once. So does a quarantine or a revocation that `is_isolated`,
-        but those can also come one for each device.
+        but those can also come one for each device. An enrolment that `has_contender` waits for longer,
+        because another enrolment would take each index that it yields.
         """
         round_index = self._follower.state.round_index
         waits_once = is_stop(request) and (is_isolated or isinstance(request, api.SetPause | api.SetRollout))
         period_seconds = math.inf if waits_once else 2 * ROUND_PRIORITY_SECONDS
         is_brief = waits_once or isinstance(request, api.SetRollout | api.EnrolDevices)
-        priority_seconds = BRIEF_PRIORITY_SECONDS if is_brief else ROUND_PRIORITY_SECONDS
+        priority_seconds = (
+            BRIEF_PRIORITY_SECONDS if is_brief and not has_contender else ROUND_PRIORITY_SECONDS
+        )
         while self._follower.state.round_index == round_index:
             overdue_seconds = time.monotonic() - self._follower.clock.close_time
             if overdue_seconds < 0 or overdue_seconds % period_seconds >= priority_seconds:
@@ -342,9 +353,12 @@ class AdminService:
     async def _commit_stop(self, request: api.StopRequest) -> documents.WriteResult:
         """Only the first plan looks devices up. A later one is fast enough to win against other replicas."""
         is_isolated = time.monotonic() > self._device_stop_time + 2 * ROUND_PRIORITY_SECONDS
+        follows_page = isinstance(request, api.RevokeIndexes) and request.follows_page
+        preemption_count = self._preempted_rounds.count(self._follower.state.round_index)
+        is_isolated |= not follows_page and preemption_count < _MAX_PREEMPTING_STOP_COUNT
         await self._wait_for_due_round(request, is_isolated)
         plan = await self._update_plan(self._readers.stops, request, None)
-        if isinstance(request, api.RevokeIndexes) and request.follows_page:
+        if follows_page:
             await self._pacer.wait_for_archives(index := self._follower.state.head_index)
             if await self._pacer.has_contender(index):
                 await self._pacer.yield_index(index + 1)
@@ -358,6 +372,8 @@ class AdminService:
             self._pacer.record_append(plan.result.head_index)
         if isinstance(request, api.RevokeDevices | api.RevokeIndexes | api.SetQuarantine):
             self._device_stop_time = time.monotonic()
+            if not follows_page and self._device_stop_time >= self._follower.clock.close_time:
+                self._preempted_rounds.append(self._follower.state.round_index)
         return plan.result
 
     async def _plan_enrolment(self, request: api.EnrolDevices) -> WritePlan:
@@ -381,6 +397,7 @@ class AdminService:
             if await self._appender.wait_for_appends():  # otherwise the lost index may be this writer's
                 await self._pacer.yield_index(index + 1)
             self._pacer.end_run()
+            await self._wait_for_due_round(request, has_contender=True)
             await self._wait_for_index(await self._log.read_head())
 
     async def _start_enrolment(

@@ -233,7 +233,9 @@ class DeviceService:
                 with contextlib.suppress(OSError), contextlib.closing(self._table):
                     self._table.save_checkpoint()
 
-    async def search_labels(self, search: Callable[[Permissions], Result]) -> Result:
+    async def search_labels(
+        self, search: Callable[[Permissions], Result], reads_revocations: bool = False
+    ) -> Result:
         """Run `search` on the labels and revocations at the archive's head, or raise UnavailableError soon.
 
         It can precede a stop.
@@ -241,7 +243,8 @@ class DeviceService:
         if table := self._table:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(_SEARCH_TIMEOUT_SECONDS):
-                    for result in await self._search_reader.run_query(partial(table.search_devices, search)):
+                    query = partial(table.search_devices, search, reads_revocations=reads_revocations)
+                    for result in await self._search_reader.run_query(query):
                         return result
         return await self.run_at_head(search, _LABEL_TIMEOUT_SECONDS)
 

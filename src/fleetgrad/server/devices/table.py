@@ -377,18 +377,21 @@ class DeviceTable:
         self._passes[peer_name] = first_page, cursor
         return cursor
 
-    def search_devices(self, search: Callable[[Permissions], Result], archive: Archive) -> list[Result]:
+    def search_devices(
+        self, search: Callable[[Permissions], Result], archive: Archive, reads_revocations: bool = True
+    ) -> list[Result]:
         """Return the result as of at least the archive's head, or nothing if that needs further entries.
 
         `search` may read only labels and revocations, so it waits for no count, command or checkpoint.
         """
+        body_types = _DEVICE_BODY_TYPES if reads_revocations else (Enrolment,)
+        applied_index = self.permissions.log.head_index
+        records = archive.entries.admin_index.iterate_records(archive.state)
+        new_records = takewhile(lambda record: record.entry_index > applied_index, records)
+        if any(record.has_body_type(body_types) for record in new_records):
+            return []  # without the lock, which a rebuild holds most of the time
         with self._devices_lock:
-            applied_index = self.permissions.log.head_index
-            records = archive.entries.admin_index.iterate_records(archive.state)
-            new_records = takewhile(lambda record: record.entry_index > applied_index, records)
-            if self._has_partial_devices or any(r.has_body_type(_DEVICE_BODY_TYPES) for r in new_records):
-                return []
-            return [search(self.permissions)]
+            return [] if self._has_partial_devices else [search(self.permissions)]
 
     def _has_leaseless_firmware(self) -> bool:
         columns = self.records.columns

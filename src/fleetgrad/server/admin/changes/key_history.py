@@ -33,7 +33,7 @@ _MAX_MERGED_PAIR_COUNT = 1 << 21
 _RUN_LENGTH_RATIO = 4
 _UNPOOLED_ENTRY_COUNT = 32
 """The newest entries, for which a plan should not wait for a child process."""
-_NICENESS = 10
+_NICENESS = 19
 """After a restore, the device table's children come first."""
 
 _Pairs = tuple[IntArray, frozenset[bool]]

@@ -34,6 +34,10 @@ class UnknownRequestError(UnavailableError):
     """No replica served the request, and at least one has a release without it."""
 
 
+class UntrustedClusterError(UnavailableError):
+    """No replica served the request, and at least one has a certificate of another authority."""
+
+
 def _list_local_data_paths(config: AdministratorConfig) -> list[Path]:
     """Return the replicas' data directories if all have run from the cluster directory around `config`."""
     layout = ClusterLayout(config.credentials_path.parent.parent)
@@ -120,5 +124,8 @@ class AdminTransport:
             if set(failures.values()) in ({_UNKNOWN_REQUEST}, {_UNTRUSTED_REPLICA}):
                 break
         causes = "; ".join(f"{name}: {cause}" for name, cause in failures.items())
-        error_type = UnknownRequestError if _UNKNOWN_REQUEST in failures.values() else UnavailableError
+        error_types = {_UNKNOWN_REQUEST: UnknownRequestError, _UNTRUSTED_REPLICA: UntrustedClusterError}
+        error_type = next(
+            (t for cause, t in error_types.items() if cause in failures.values()), UnavailableError
+        )
         raise error_type(f"no replica served {type(request).__name__} ({causes})")

@@ -15,6 +15,7 @@ import msgspec
 
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.admin.api import AccessDeniedError
+from fleetgrad.server.admin.client.transport import UntrustedClusterError
 
 _HOST = "127.0.0.1"
 _SCRIPT_NAMES = ("charts", "dashboard", "dom", "format", "health", "panels")
@@ -57,7 +58,7 @@ class DashboardProxy(ThreadingHTTPServer):
             return HTTPStatus.NOT_FOUND, "text/plain", b"not found"
         try:
             return HTTPStatus.OK, "application/json", msgspec.json.encode(self._queries[name]())
-        except AccessDeniedError as error:
+        except (AccessDeniedError, UntrustedClusterError) as error:
             return HTTPStatus.UNAUTHORIZED, "text/plain", str(error).encode()
         except InputError as error:
             return HTTPStatus.BAD_GATEWAY, "text/plain", str(error).encode()

@@ -11,7 +11,7 @@ from fleetgrad.coordinator.manifest import ManifestRecord
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.messages import OutcomeCode
 from fleetgrad.server.admin.changes.devices import compute_agent_ids
-from fleetgrad.server.admin.documents import DeviceRecord, OutcomeRecord
+from fleetgrad.server.admin.documents import DeviceRecord, IndexLookup, OutcomeRecord
 from fleetgrad.server.admin.queries.log_queries import format_outcome, format_time
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.decision_store import ManifestIndex
@@ -51,6 +51,12 @@ def find_devices_by_name(archive: Archive, names: list[str]) -> list[DeviceRecor
     enrolled_ids = agent_ids[archive.agents.find_agent_indexes(agent_ids) > 0]
     records = find_devices_by_id(archive, enrolled_ids.tolist()).values()
     return [record for record in records if record.name in name_set]
+
+
+def find_indexes_by_name(archive: Archive, names: list[str]) -> IndexLookup:
+    """It compares only IDs, so a write must still name its devices."""
+    agent_indexes = archive.agents.find_agent_indexes(compute_agent_ids(names)).tolist()
+    return IndexLookup(agent_indexes, len(archive.find_revoked(sorted(filter(None, agent_indexes)))))
 
 
 def get_devices(archive: Archive, names: list[str]) -> list[DeviceRecord]:

@@ -12,7 +12,11 @@ from fleetgrad.errors import InputError
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.documents import DevicePage, DeviceRecord, SpellingPage
 from fleetgrad.server.admin.queries import selection
-from fleetgrad.server.admin.queries.device_queries import find_devices_by_index, find_devices_by_name
+from fleetgrad.server.admin.queries.device_queries import (
+    find_devices_by_index,
+    find_devices_by_name,
+    find_indexes_by_name,
+)
 from fleetgrad.server.admin.queries.reader import ArchiveReader
 from fleetgrad.server.admin.queries.suspects import list_suspects
 from fleetgrad.server.devices import key_reach, queries
@@ -65,7 +69,7 @@ async def _add_reports(
 async def _search_table(service: DeviceService, request: api.SelectDevices) -> selection.Candidates | None:
     if (request.labels or request.revoked_only) and not request.quarantined_only:
         with contextlib.suppress(api.UnavailableError):
-            return await service.search_labels(partial(selection.search_table, request))
+            return await service.search_labels(partial(selection.search_table, request), request.revoked_only)
     return None
 
 
@@ -155,6 +159,8 @@ async def answer_device_request(
         return await _select_devices(reader, service, request)
     if isinstance(request, api.ListLabelSpellings):
         return await _list_spellings(reader, service, request)
+    if isinstance(request, api.LookUpIndexes):
+        return await reader.run_query(find_indexes_by_name, request.names)
     if isinstance(request, api.ListDevices):
         return await _list_devices(reader, service, request)
     devices = await reader.run_query(find_devices_by_name, request.names)
