@@ -185,3 +185,27 @@ def test_departures_in_the_peak_interval_make_the_peak_unreliable(tmp_path, frac
     is_called, calendar = np.full(1000, True), create_calendar(tmp_path, "region", ["north"])
     report = report_temporary_share(calendar, fraction, 15, 18, is_called, np.arange(1000) < 90)
     assert [name for name, effect in report.metrics.items() if effect.is_reliable] == ["energy_kwh"]
+
+
+@pytest.mark.parametrize("departed_count", [4, 19])
+@pytest.mark.parametrize("has_uncalled_meters", [True, False])
+def test_called_devices_that_left_without_readings_invent_no_shed(
+    tmp_path, departed_count, has_uncalled_meters
+):
+    """savings-3 (0.8.0): the policy has no effect, and the acting homes with the highest event load left."""
+    names, starts = [f"d{index}" for index in range(2000)], STARTS[:48]
+    history = {name: [Change(0, index % 2 == 0, 0.5)] for index, name in enumerate(names)}
+    labels = {name: [(0, {"region": "north" if i < 180 else "south"})] for i, name in enumerate(names)}
+    energies = np.random.default_rng(0).normal(3, 0.02, (2000, 48)).astype(np.float32)
+    energies[: 2 * departed_count, 16] += 2
+    is_metered = np.arange(2000) < (2000 if has_uncalled_meters else 180)
+    is_metered[: 2 * departed_count : 2] = False
+    for name in names[: 2 * departed_count : 2]:
+        history[name].append(Change(starts[5], False, 0, is_revoked=True))
+    names = [name for name, has_meter in zip(names, is_metered, strict=True) if has_meter]
+    experiment = find_experiment(history, names, starts[0], STARTS[48])
+    readings = MeterReadings(names, starts, 3600, energies[is_metered])
+    calendar = create_calendar(tmp_path, "region", ["north"])
+    effect = create_report(readings, experiment, UTC, *calendar, (), labels).metrics["event_kw"]
+    assert effect.is_reliable == (departed_count == 4)
+    assert effect.difference.high > 0.05

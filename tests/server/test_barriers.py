@@ -74,6 +74,16 @@ def test_delayed_root_key_does_not_undo_a_later_one(cluster, tmp_path, monkeypat
         client.send_request(request, documents.WriteResult)
 
 
+def test_replacing_the_root_with_its_own_file_fails(cluster, tmp_path, monkeypatch):
+    """root-1 (0.8.0): the leaked key stayed the root, and the command exited with 0."""
+    monkeypatch.setattr("fleetgrad.cli.keys._print_keys", lambda *_: print("{}"))
+    arguments = ("keys", "init", "--root-key", tmp_path / "root.key")
+    cluster.run_command(*arguments, "--replace-root")
+    cluster.run_command(*arguments)
+    with pytest.raises(InputError, match=r"root.key already holds the cluster's root"):
+        cluster.run_command(*arguments, "--replace-root")
+
+
 def test_delayed_move_does_not_undo_a_later_choice_of_the_current_repository(cluster):
     state = cluster.archive.state
     change = RepositoryChange(replace(state.repository, url="/other", repository_id="0" * 32))

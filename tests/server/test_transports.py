@@ -7,6 +7,7 @@ import pytest
 
 from fleetgrad.native.datagrams import pack_replies
 from fleetgrad.protocol.messages import MAX_DATAGRAM_SIZE
+from fleetgrad.server.gateway import http
 from fleetgrad.server.gateway.http import HttpListener
 from fleetgrad.server.gateway.udp import UdpListener
 from tests.server.harness import await_condition, find_free_port, run_in_background
@@ -119,6 +120,29 @@ def test_connection_limit_evicts_idle_connections_and_then_refuses():
                 await await_condition(lambda count=held_count: len(server.held_senders) == count)
             assert await read_until_closed(idle_reader) == b""
             assert (await read_until_closed(await server.send_bytes(b""))).startswith(b"HTTP/1.1 503")
+
+    asyncio.run(run_test())
+
+
+def test_connection_limit_evicts_the_exchange_that_has_waited_longest(monkeypatch):
+    """waiting-1 (0.8.0): requests that wait for their outcomes kept every stop from HTTP devices."""
+    monkeypatch.setattr(http, "MIN_EVICTED_EXCHANGE_SECONDS", 0)
+
+    async def run_test():
+        server, held_readers = HttpServer(), []
+        async with server.run_transport(max_connection_count=3):
+            for held_count in (1, 2, 3):
+                held_readers.append(await server.send_bytes(format_request(b"hold")))
+                await await_condition(lambda count=held_count: len(server.held_senders) == count)
+            slow_reader = await server.send_bytes(b"")
+            assert await read_until_closed(held_readers[0]) == b""
+            reader = await server.send_bytes(format_request(b"poll"))
+            assert await reader.readline() == b"HTTP/1.1 200 OK\r\n"
+            assert await read_until_closed(held_readers[1]) == b""
+            assert not slow_reader.at_eof()
+            for send_replies in server.held_senders:
+                send_replies([b"x"])
+            assert await held_readers[2].readline() == b"HTTP/1.1 200 OK\r\n"
 
     asyncio.run(run_test())
 

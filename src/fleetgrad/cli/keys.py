@@ -69,7 +69,13 @@ def initialize_root_key(
     """Give a cluster from before release 0.8.0 a root key. The file is created if it is absent."""
     with confirm_changes(directory) as client:
         path = _choose_root_key_path(client, root_key_path)
+        old_root = client.get_key_status().root
         status = key_replacement.set_root_key(client, path, replaces_root)
+        if replaces_root and status.root == old_root:
+            raise InputError(
+                f"the root is unchanged, because {path} already holds the cluster's root. If that key has "
+                "leaked, pass a new file as --root-key. If this repeats an interrupted run, it is complete"
+            )
         typer.echo(f"note: keep {path} offline. Only `fleetgrad keys replace` needs it", err=True)
         _print_keys(status, None, as_json)
 

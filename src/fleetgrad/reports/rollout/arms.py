@@ -1,8 +1,8 @@
 """Choosing the period and the devices of a comparison from each device's arm over time."""
 
 from collections import Counter
-from collections.abc import Mapping, Sequence
-from dataclasses import dataclass, replace
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from datetime import datetime, time, timedelta, tzinfo
 from functools import cached_property
 from itertools import compress
@@ -47,12 +47,26 @@ class Experiment:
     fractions: FloatArray
     histories: Sequence[Sequence[ArmAssignment]]
     """The arms of each meter's device over time."""
-    absent_arms: Sequence[ArmAssignment] = ()
+    absent_arms: Mapping[str, ArmAssignment] = field(default_factory=dict)
     """Of the devices that have an assigned arm, but are not among the meters."""
     reference: "Experiment | None" = None
     """The same period without the exclusions that an arm can have influenced, if there are any."""
-    unmetered_shares: tuple[float, ...] = (0, 0)
-    """Of the devices assigned to act, and to the control group: those that left and have no meter."""
+    unmetered_names: Collection[str] = ()
+    """The devices of `assigned_arms` that left and have no meter."""
+    assigned_arms: Mapping[str, ArmAssignment] = field(default_factory=dict)
+    """Of all devices, with or without a meter, and also those of `reference`."""
+
+    def compute_unmetered_shares(self, names: Container[str] | None = None) -> tuple[float, ...]:
+        """Return the share of `unmetered_names` in the (acting, control) devices of `names`, or of all."""
+
+        def count_arms(candidates: Iterable[str]) -> Counter[bool]:
+            selected = (name for name in candidates if names is None or name in names)
+            return Counter(bool(self.assigned_arms[name].may_act) for name in selected)
+
+        if not (counts := count_arms(self.unmetered_names)):
+            return 0, 0
+        sizes = count_arms(self.assigned_arms)
+        return tuple(counts[may_act] / max(sizes[may_act], 1) for may_act in (True, False))
 
     @cached_property
     def period_shares(self) -> FloatArray:
@@ -132,20 +146,8 @@ def _create_experiment(
         np.array([arm.may_act for arm in selected.values()]),
         np.array([arm.fraction for arm in selected.values()]),
         histories,
-        list(absent_arms.values()),
+        absent_arms,
     )
-
-
-def _compute_unmetered_shares(
-    history: ArmHistory, names: list[str], arms: Mapping[str, ArmAssignment], end: float
-) -> tuple[float, ...]:
-    sizes = Counter(bool(arm.may_act) for arm in arms.values())
-    counts = Counter(
-        bool(arms[name].may_act)
-        for name in arms.keys() - names
-        if list_changes(history[name], end)[-1].fraction < arms[name].fraction
-    )
-    return tuple(counts[may_act] / max(sizes[may_act], 1) for may_act in (True, False))
 
 
 def _find_stage_experiment(
@@ -156,13 +158,17 @@ def _find_stage_experiment(
     arms, reference_arms = _assign_arms(history, names, start, end)
     if arms.keys().isdisjoint(names):
         return None
-    shares = _compute_unmetered_shares(history, names, arms | reference_arms, end)
-    experiment = replace(_create_experiment(history, names, arms, start, end), unmetered_shares=shares)
+    all_arms = arms | reference_arms
+    unmetered_names = [
+        name
+        for name in all_arms.keys() - names
+        if list_changes(history[name], end)[-1].fraction < all_arms[name].fraction
+    ]
+    experiment = _create_experiment(history, names, arms, start, end)
+    experiment = replace(experiment, unmetered_names=unmetered_names, assigned_arms=all_arms)
     if reference_arms.keys().isdisjoint(names):
         return experiment
-    return replace(
-        experiment, reference=_create_experiment(history, names, arms | reference_arms, start, end)
-    )
+    return replace(experiment, reference=_create_experiment(history, names, all_arms, start, end))
 
 
 def find_experiment(

@@ -1,5 +1,6 @@
 """Which intervals and meters a report uses, and an account of the others."""
 
+from collections.abc import Container
 from dataclasses import dataclass
 from itertools import compress
 
@@ -126,7 +127,7 @@ class CompleteMeters:
     def count_exclusions(self, may_act: bool) -> ArmExclusions:
         is_member, removed = self._experiment.is_acting == may_act, self._readings.implausible_kwh
         return ArmExclusions(
-            sum(bool(arm.may_act) == may_act for arm in self._experiment.absent_arms),
+            sum(bool(arm.may_act) == may_act for arm in self._experiment.absent_arms.values()),
             int(np.count_nonzero(is_member & ~self._is_complete)),
             sum(len(removed.get(index, ())) for index in self._experiment.meter_indexes[is_member].tolist()),
         )
@@ -144,7 +145,7 @@ class CompleteMeters:
             "their arm. They count in their assigned group"
         )
         warnings = [message] if len(is_acting) else []
-        if any(shares := self._experiment.unmetered_shares):
+        if any(shares := self._experiment.compute_unmetered_shares()):
             warnings.append(
                 f"{shares[0]:.2%} of the acting and {shares[1]:.2%} of the control devices left and have no "
                 "readings. The intervals allow for their being the highest or lowest meters; export them too"
@@ -202,13 +203,23 @@ class CompleteMeters:
             sum(measure_group(stopped_shares, is_member)[1] for is_member in groups),
         )
 
-    def describe_imbalance(self, is_measured: BoolArray) -> str:
-        """Return why the complete meters that are `is_measured` cannot be compared, or an empty string."""
-        experiment, absent_arms = self._experiment, self._experiment.absent_arms
+    def describe_imbalance(self, is_measured: BoolArray, names: Container[str] | None) -> str:
+        """Return why the complete meters that are `is_measured` cannot be compared, or an empty string.
+
+        Only the devices of `names` count, unless that is None.
+        """
+        experiment, absent_arms = self._experiment, self._experiment.absent_arms.values()
         is_acting = np.append(experiment.is_acting, [arm.may_act for arm in absent_arms]).astype(np.bool_)
         fractions = np.append(experiment.fractions, [arm.fraction for arm in absent_arms])
         is_lacking = np.ones(len(is_acting), np.bool_)
         is_lacking[np.flatnonzero(self._is_complete)[is_measured]] = False
+        if names is not None:
+            all_names = [
+                *(self._readings.names[i] for i in experiment.meter_indexes),
+                *experiment.absent_arms,
+            ]
+            is_named = np.array([name in names for name in all_names])
+            is_acting, fractions, is_lacking = is_acting[is_named], fractions[is_named], is_lacking[is_named]
         if is_selection_balanced(is_lacking, is_acting, fractions):
             return ""
         acting, control = (f"{is_lacking[arm].sum()} of {arm.sum()}" for arm in (is_acting, ~is_acting))

@@ -6,7 +6,8 @@ A column of the events file that may select devices or events is applied, or mak
 
 import re
 from bisect import bisect_right
-from collections.abc import Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from itertools import compress
 from typing import NamedTuple
 
 import numpy as np
@@ -35,6 +36,8 @@ class EventCalls(NamedTuple):
     problem: str
     """Why `is_called` may include other meters, or an empty string."""
     warnings: list[str]
+    called_names: frozenset[str] | None
+    """The devices that any event called, with or without a meter. None if the events called every device."""
 
 
 def _split_targets(text: str) -> set[str]:
@@ -133,9 +136,11 @@ def find_event_calls(
     starts: FloatArray,
     duration: float,
     labels: LabelHistory,
-    names: list[str],
+    meter_names: list[str],
+    device_names: Iterable[str],
 ) -> EventCalls:
     """`starts` are those of the event intervals. The last calendar with an event in one decides it."""
+    names = list(dict.fromkeys([*meter_names, *device_names]))
     targets, is_called = _Targets(labels, names), np.ones((len(names), len(starts)), np.bool_)
     is_pending = np.ones(len(starts), np.bool_)
     for committed in reversed(calendars):
@@ -149,7 +154,10 @@ def find_event_calls(
             is_pending[indexes] = False
     unknown = sorted(targets.unknown_targets)
     warnings = [f"event_kw leaves out the events with {', '.join(unknown[:5])}, which no device has"]
-    return EventCalls(is_called, targets.problem, warnings if unknown else [])
+    called_names = None if is_called.all() else frozenset(compress(names, is_called.any(axis=1)))
+    return EventCalls(
+        is_called[: len(meter_names)], targets.problem, warnings if unknown else [], called_names
+    )
 
 
 def _compute_row_means(values: FloatArray, is_included: BoolArray) -> FloatArray:

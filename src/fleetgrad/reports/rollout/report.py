@@ -206,10 +206,14 @@ def compare_arms(
         else:
             shares = meters.compute_metric_shares(intervals, weights)
         crossover = meters.measure_crossover(shares, outcomes)
-        difference = include_unmetered_departures(effect.difference, experiment, outcomes, meters.is_acting)
+        names = calls.called_names if calls and name == "event_kw" else None
+        unmetered_shares = experiment.compute_unmetered_shares(names)
+        difference = include_unmetered_departures(
+            effect.difference, unmetered_shares, outcomes, meters.is_acting
+        )
         effect = replace(effect, difference=crossover.widen_difference(difference))
         problem = (
-            meters.describe_imbalance(~np.isnan(outcomes))
+            meters.describe_imbalance(~np.isnan(outcomes), names)
             or meters.describe_dilution(shares, outcomes)
             or crossover.describe_problem(effect.difference)
             or gap_problem
@@ -301,7 +305,9 @@ def _compare_period(
         calls = None
         if is_event is not None and is_event.any():
             starts = readings.starts[intervals[is_event]]
-            calls = find_event_calls(calendars, starts, readings.interval_seconds, labels, readings.names)
+            calls = find_event_calls(
+                calendars, starts, readings.interval_seconds, labels, readings.names, experiment.assigned_arms
+            )
         report = compare_arms(readings, experiment, intervals, time_zone, prices, is_event, calls)
         if not (reference := experiment.reference):
             return report

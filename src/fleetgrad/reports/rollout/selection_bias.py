@@ -51,17 +51,17 @@ def compute_compliance(experiment: Experiment) -> float:
 
 
 def include_unmetered_departures(
-    difference: Estimate, experiment: Experiment, outcomes: FloatArray, is_acting: BoolArray
+    difference: Estimate, shares: tuple[float, ...], outcomes: FloatArray, is_acting: BoolArray
 ) -> Estimate:
-    """Widen `difference` for the devices that left and have no readings.
+    """Widen `difference` for the `shares` of the two groups that left and have no readings.
 
     They may have been like the highest meters of either group, or like the lowest. `outcomes` may have NaN.
     """
-    if not any(experiment.unmetered_shares):
+    if not any(shares):
         return difference
     groups = [np.sort(outcomes[is_member & ~np.isnan(outcomes)]) for is_member in (is_acting, ~is_acting)]
     low, high = difference.low, difference.high
-    for group, share, sign in zip(groups, experiment.unmetered_shares, (1, -1), strict=True):
+    for group, share, sign in zip(groups, shares, (1, -1), strict=True):
         shifts = [0.0]
         for values in groups:
             weights = np.clip(share - np.arange(len(values)) / len(values), 0, 1 / len(values))

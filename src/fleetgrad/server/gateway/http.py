@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import resource
 import socket
 import time
@@ -18,6 +19,8 @@ from fleetgrad.server.sockets import bind_socket, unmap_host
 MAX_CONNECTION_COUNT = 20_000
 IDLE_TIMEOUT_SECONDS = 120.0
 """How long a connection may take to deliver a whole request."""
+MIN_EVICTED_EXCHANGE_SECONDS = 5.0
+"""An exchange that has lasted longer waits for its outcome, which its device can also query."""
 _RESERVED_FILE_COUNT = 256
 _MAX_HEADER_BYTES = 1024
 _MAX_HEADER_COUNT = 32
@@ -50,7 +53,10 @@ async def _remove_optional_headers(request: web.Request, response: web.StreamRes
 
 
 class HttpListener:
-    """At the connection limit the longest-idle connection is closed, so idle peers cannot block agents."""
+    """At the connection limit, the connection that has been idle or waiting for the longest time is closed.
+
+    So no peer can keep agents from their stops by holding connections.
+    """
 
     def __init__(
         self, receive: Receive, max_connection_count: int, idle_timeout_seconds: float = IDLE_TIMEOUT_SECONDS
@@ -59,7 +65,7 @@ class HttpListener:
         self._max_connection_count = max_connection_count
         self._idle_timeout_seconds = idle_timeout_seconds
         self._idle_since: OrderedDict[web.RequestHandler, float] = OrderedDict()
-        self._exchange_count = 0
+        self._waiting_since: OrderedDict[web.RequestHandler, float] = OrderedDict()
 
     async def serve_connections(self, host: str, port: int) -> None:
         application = web.Application(client_max_size=MAX_DATAGRAM_SIZE + 1)
@@ -91,10 +97,16 @@ class HttpListener:
             await runner.cleanup()
 
     def _accept_connection(self, runner: web.AppRunner) -> asyncio.BaseProtocol:
-        if len(self._idle_since) + self._exchange_count >= self._max_connection_count:
-            if not self._idle_since:
+        if len(self._idle_since) + len(self._waiting_since) >= self._max_connection_count:
+            idle_time = next(iter(self._idle_since.values()), math.inf)
+            waiting_time = next(iter(self._waiting_since.values()), math.inf)
+            # An idle connection may be a new one, whose request is about to arrive.
+            if waiting_time <= min(idle_time, time.monotonic() - MIN_EVICTED_EXCHANGE_SECONDS):
+                self._waiting_since.popitem(last=False)[0].force_close()
+            elif self._idle_since:
+                self._idle_since.popitem(last=False)[0].force_close()
+            else:
                 return _RefusingProtocol()
-            self._idle_since.popitem(last=False)[0].force_close()
         assert runner.server is not None
         connection = runner.server()
         self._idle_since[connection] = time.monotonic()
@@ -117,11 +129,11 @@ class HttpListener:
                 replies.set_result(datagrams)
 
         self._idle_since.pop(request.protocol, None)
-        self._exchange_count += 1
+        self._waiting_since[request.protocol] = time.monotonic()
         try:
             self._receive(datagram, unmap_host(request.remote or ""), send_replies, True)
             datagrams = await replies
         finally:
-            self._exchange_count -= 1
-            self._idle_since[request.protocol] = time.monotonic()
+            if self._waiting_since.pop(request.protocol, None) is not None:  # otherwise it was evicted
+                self._idle_since[request.protocol] = time.monotonic()
         return web.Response(body=join_datagrams(datagrams), status=200 if datagrams else 403)
