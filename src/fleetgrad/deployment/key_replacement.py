@@ -73,7 +73,7 @@ def check_key_reach(reach: KeyReach) -> None:
             f"stranded_count={reach.stranded_count} devices lack the root key or firmware of release 0.8.0, "
             f"and unknown_count={reach.unknown_count} have not fetched from this cluster. Without both, a "
             "device loses contact. `fleetgrad keys stranded` lists them; update or revoke them, or pass "
-            "--strand-devices"
+            "--strand-devices. After a restore with --replace-server-key no device can fetch, so pass it"
         )
 
 

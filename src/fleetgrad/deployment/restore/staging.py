@@ -156,7 +156,9 @@ class StagedRestore:
             public_key = derive_public_key(private_key)
             self._secrets = Secrets(private_key, tuple(key for key in public_keys if key != public_key))
         if request.replaces_server_key and request.kind is not RestoreKind.TEST and archive.state.keys:
-            self.warnings.append("no device follows to the new server key until `fleetgrad keys replace`")
+            self.warnings.append(
+                "no device follows to the new server key until `fleetgrad keys replace --strand-devices`"
+            )
         self._known_version = request.min_version
         self.warnings += (
             f"a fork that only an earlier repository records would be missed, because {error}"

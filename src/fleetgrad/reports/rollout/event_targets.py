@@ -154,7 +154,7 @@ def find_event_calls(
             is_pending[indexes] = False
     unknown = sorted(targets.unknown_targets)
     warnings = [f"event_kw leaves out the events with {', '.join(unknown[:5])}, which no device has"]
-    called_names = None if is_called.all() else frozenset(compress(names, is_called.any(axis=1)))
+    called_names = None if is_called.all() else frozenset(compress(names, is_called.sum(axis=1)))
     return EventCalls(
         is_called[: len(meter_names)], targets.problem, warnings if unknown else [], called_names
     )
