@@ -84,7 +84,7 @@ No generated device was served an outdated version, in 128,000,000 requests. The
 **What breaks first** is not the steady load, but bulk work beside it:
 
 - **The first minute after a restore.** The table's rebuild and the gateways' key derivation leave no core idle, under 95,000 requests a second. The median fetch took 2.7 s for 20 s, and the p99 was 4 to 9 s for a minute.
-  Before, with a rebuild on one core, they were 0.12 and 0.26 s, though those gateways had had 20 s to derive keys. The table's children run at the normal priority; lowering it is untried. Stops took 2 to 4 s to commit, against the goal of 2.
+  Before, with a rebuild on one core, they were 0.12 and 0.26 s, though those gateways had had 20 s to derive keys. The table's children ran at niceness 5, and [now run at 15](../bugs/replicas/scale-3-0.8.0-bulk-work-slows-devices.md). Stops took 2 to 4 s to commit, against the goal of 2.
 - **A mass revocation.** One replica refused about 4,000 requests of one shard as `CATCHING_UP`, once. Fetch p99 rose to 0.5 to 1.0 s, against 0.4 to 0.7 before.
   Stops by label committed in about 1 to 2 s, but their commands ended after 6 to 9 s, against 1.6 to 2.7.
 
