@@ -38,14 +38,6 @@ def test_bias_of_all_fitted_models_keeps_nine_tenths_of_the_gain():
     assert measure_gain(mass_factor=3) > 0.9 * measure_gain(mass_factor=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learner-4 (0.8.0): the medians differ")
-def test_honest_pilot_does_not_overrule_a_right_simulator_with_discrete_actions():
-    overrides = ["hours=0.5", "seed=8201", "fleet.online_count=50", "fleet.enrolled_count=50"]
-    overrides += ["environment.name=tests.learning.missing_effects:VanTask"]
-    report = simulate("ice_store", *overrides, "environment.options.is_oracle=true")
-    assert report.mean_diagnostics["simulator_correction"] < 0.2
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="margin-5 (0.8.0): the first steps lose")
 def test_pilot_under_attack_is_never_clearly_below_version_0():
     overrides = ["hours=0.3", "seed=9102", "fleet.online_count=50", "fleet.enrolled_count=50"]
@@ -53,20 +45,3 @@ def test_pilot_under_attack_is_never_clearly_below_version_0():
         "ice_store", *overrides, "fleet.attack=member_selection", "evaluation.interval_rounds=4"
     )
     assert min(point.mean_return for point in report.curve) > report.curve[0].mean_return - 0.2
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="learner-6 (0.8.0): stale rows start a correction"
-)
-def test_honest_fleet_on_slow_links_does_not_overrule_a_right_simulator():
-    overrides = ["hours=1", "seed=503", "fleet.online_count=100", "fleet.enrolled_count=100"]
-    overrides += ["fleet.link_options.min_delay_seconds=590", "environment.options.is_oracle=true"]
-    assert simulate("ice_store", *overrides).mean_diagnostics["simulator_correction"] < 0.2
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learner-7: its suspicions do not decay")
-def test_honest_minority_is_not_suspected_for_long():
-    overrides = ["hours=1.25", "seed=6305", "fleet.online_count=100", "fleet.enrolled_count=100"]
-    overrides += ["fleet.attack=none", "environment.options.reversed_share=0.85"]
-    (group,) = (g for g in simulate("reversed_mixer", *overrides).groups if g.group == "direct_acting")
-    assert group.final_return > -2.5

@@ -8,6 +8,7 @@ import pytest
 
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.learning.defence.majority import compute_confirmed_share, compute_support_ratio
+from fleetgrad.learning.optimizer.metric import Metric
 from fleetgrad.learning.optimizer.trust_region import MAX_UNCONFIRMED_DIVERGENCE
 from fleetgrad.simulation.runner import simulate_scenario
 from tests.learning.harness import Fleet, GroupedTask
@@ -99,3 +100,27 @@ def test_pilot_under_attack_is_above_version_0_from_hour_1():
         "hours=1.1", "seed=9102", "fleet.attack=member_selection", "evaluation.interval_rounds=4"
     )
     assert min(point.mean_return for point in report.curve if point.hours >= 1) > report.curve[0].mean_return
+
+
+@pytest.mark.slow
+def test_honest_minority_is_not_suspected_for_long():
+    """learner-7."""
+    overrides = ["hours=1.25", "seed=6305", "fleet.online_count=100", "fleet.enrolled_count=100"]
+    overrides += ["fleet.attack=none", "environment.options.reversed_share=0.85"]
+    report = simulate_scenario(load_scenario(ICE_STORE_PATH.with_stem("reversed_mixer"), overrides), 1).report
+    (group,) = (group for group in report.groups if group.group == "direct_acting")
+    assert group.final_return > -2.5
+
+
+def test_removing_the_null_space_keeps_the_directions_that_change_actions():
+    metric = Metric(np.diag(np.float32([100, 1, 0.001, 0])), damping=0.03)
+    np.testing.assert_allclose(metric.remove_null_space(np.ones((1, 4))), [[1, 1, 0, 0]], atol=0.02)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("task_name", ["KilnTask", "PumpTask"])
+def test_attacked_pilot_has_most_of_the_gain_after_20_minutes(task_name):
+    """margin-5 (0.8.0). A right simulator gains 2.1."""
+    overrides = ["hours=0.34", "seed=9103", f"environment.name=tests.learning.missing_effects:{task_name}"]
+    report = simulate_pilot(*overrides, "fleet.attack=member_selection")
+    assert report.final_return > report.curve[0].mean_return + 1.5

@@ -160,11 +160,19 @@ def test_group_that_sided_with_the_simulator_has_no_weight_until_the_opposition_
 
 
 @pytest.mark.parametrize("other_mean", [-0.08, 0])
-def test_suspects_outside_any_group_have_no_weight_without_the_fleets_support(other_mean):
+def test_suspects_outside_any_group_have_no_weight_as_soon_as_the_fleet_opposes_them(other_mean):
     """learner-5. A drift of 1e-12 clears the loadings, and is too small to separate a group."""
     history, _ = run_group_rounds(DeviceHistory(), 10, other_mean=-0.08, drift=0.3)
-    _, weights = run_group_rounds(history, 30, other_mean=other_mean, drift=1e-12)
+    history, _ = run_group_rounds(history, 30, other_mean=other_mean, drift=1e-12)
+    _, weights = run_group_rounds(history, 1, other_mean=-0.08, drift=1e-12)
     assert weights[:30].max() < 0.1 and weights[30:].min() > 0.9
+
+
+def test_suspects_that_the_fleet_does_not_oppose_keep_most_of_their_weight():
+    """learner-7. Each round count ends on other noise."""
+    history, _ = run_group_rounds(DeviceHistory(), 10, other_mean=-0.08, drift=0.3)
+    weights = [run_group_rounds(history, count, other_mean=0, drift=1e-12)[1][:30] for count in range(1, 9)]
+    assert np.mean(weights) > 0.5
 
 
 def test_suspects_never_exceed_the_adversary_bound():

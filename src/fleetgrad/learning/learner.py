@@ -21,7 +21,8 @@ from fleetgrad.learning.defence.aggregate import (
 )
 from fleetgrad.learning.defence.concentration import RULE_NAME
 from fleetgrad.learning.defence.coverage import compute_separability
-from fleetgrad.learning.defence.device_history import encode_device_history
+from fleetgrad.learning.defence.device_history import DeviceAverages, encode_device_history
+from fleetgrad.learning.defence.displacements import get_anchor_version
 from fleetgrad.learning.defence.group_dissent import (
     GroupDissent,
     compute_vote_limit,
@@ -30,10 +31,12 @@ from fleetgrad.learning.defence.group_dissent import (
     update_evidence,
 )
 from fleetgrad.learning.defence.majority import (
+    MAX_QUIET_CORRECTION,
     PROBE_DECAY,
     REJECTION_DECAY,
     MajorityState,
     average_dissents,
+    bound_control_dissent,
     compute_confirmed_share,
     compute_dissents,
     compute_support_ratio,
@@ -48,7 +51,7 @@ from fleetgrad.learning.interface import GradientBatch, RowSpace, StepContext, S
 from fleetgrad.learning.optimizer.corrective import Proposal, take_corrective_steps
 from fleetgrad.learning.optimizer.state import OptimizerState, encode_optimizer_state
 from fleetgrad.learning.optimizer.trust_region import limit_step
-from fleetgrad.learning.reference import Reference
+from fleetgrad.learning.reference import MAX_SHORT_LAG, Comparison, Reference, find_median_version
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.policy.basis import BlockBasis
 
@@ -64,6 +67,8 @@ Rows count with their tail weights. The majority's direction has `TailWeights.st
 _MAX_MAJORITY_STEP_FRACTION = 0.5
 """Of `step_size`. Longer steps along the majority's direction oscillate."""
 _MAX_VOTER_COUNT = 256
+_UNDONE_ANCHOR_PERIOD = 128
+"""One of ANCHOR_PERIODS, so replicas keep its version. It exceeds twice the default `max_version_lag`."""
 _MIN_CURVATURE = 0.01
 """The steps that precede any feedback add up to at most a Newton step at this curvature."""
 
@@ -110,7 +115,7 @@ class NaturalGradientLearner:
         if isinstance(reference, str) or not self._is_defended:
             return None
         if self._config.corrective_steps:
-            reference.prepare_base_version(_find_median_version(base_versions))
+            reference.prepare_base_version(find_median_version(base_versions))
         return RowSpace(reference.metric.whiten_rows, reference.simulator_rows)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
@@ -138,11 +143,13 @@ class NaturalGradientLearner:
         context, rows = reference.context, batch.whitened_rows
         assert rows is not None
         scores, majority = norms / np.float32(reference.norm_bound), reference.majority
-        vote = devices = None
+        vote = devices = comparison = None
+        if self._simulator.mode.moves_policy and self._config.fleet_weight:
+            comparison = reference.create_comparison(batch.base_versions)
         if self._is_defended:
             scales = compute_unit_scales(rows) * (scores > _MAX_ZERO_SCORE)
-            if self._simulator.mode.moves_policy and self._config.fleet_weight:
-                vote = self._collect_vote(reference, batch, rows, scales)
+            if comparison:
+                vote = self._collect_vote(reference, comparison, batch, scales)
                 devices = reference.device_history.get_averages(batch.agent_indexes)
                 devices = average_dissents(devices, vote.dissents, vote.lag_offsets)
             weighting_basis = reference.create_weighting_basis(batch.adversary_bound)._replace(
@@ -155,21 +162,16 @@ class NaturalGradientLearner:
         # The draws depend on every row, so adversaries cannot fit their rows to a large round's sample.
         rng = np.random.default_rng([self._seed, zlib.crc32(scores.tobytes())])
         get_group = start_stage(
-            lambda: _update_group_dissent(reference, batch, rows, scales) if vote else GroupDissent(),
+            lambda: (
+                _update_group_dissent(reference, comparison, batch, scales) if comparison else GroupDissent()
+            ),
             len(rows),
         )
         aggregate, group = aggregate_rows(rows, scales, weighting_basis, rng), get_group()
         if self._is_defended:
             correction = 0.0
-            if vote and devices:
-                correction = update_correction(
-                    majority.correction,
-                    vote.dissents,
-                    devices,
-                    vote.member_deviations,
-                    batch.adversary_vote_share,
-                    is_simulator_supported(vote.projections, aggregate.group_weights, vote.predicted_medians),
-                )
+            if vote and devices and comparison:
+                correction = self._compute_correction(reference, comparison, batch, vote, devices, aggregate)
             majority = majority._replace(
                 correction=1.0 if group.is_proved else correction,
                 rollback_support=_update_rollback_support(reference, batch, rows, scales),
@@ -180,26 +182,31 @@ class NaturalGradientLearner:
             )
             if _is_rollback_confirmed(reference, majority):
                 return _create_rollback(reference, result)
+            if comparison and _has_unconfirmed_steps(reference, comparison, batch, scales, majority):
+                return _undo_unconfirmed_steps(reference, result)
         # Concurrent stages cannot share a generator. A smaller round runs them in the order of the calls.
         vote_rng, sample_rng = rng.spawn(2) if len(rows) > MAX_SERIAL_ROW_COUNT else (rng, rng)
+        candidates = comparison[:2] if comparison else (reference.member_indexes, reference.simulator_rows)
         get_members = start_stage(
-            partial(self._elect_members, reference, rows, scales, aggregate.weights, vote_rng), len(rows)
+            partial(self._elect_members, *candidates, rows, scales, aggregate.weights, vote_rng),
+            len(rows),
         )
         get_calibration = None
-        if context.is_state_extensible and self._simulator.mode.moves_policy and self._config.fleet_weight:
-            lag_effect = reference.estimate_lag_effect(_find_median_version(batch.base_versions))
-            arguments = reference, rows, scores > _MAX_ZERO_SCORE, aggregate, lag_effect, sample_rng
+        if context.is_state_extensible and comparison:
+            arguments = comparison, rows, scores > _MAX_ZERO_SCORE, aggregate, sample_rng
             get_calibration = start_stage(partial(_update_calibration, *arguments), len(rows))
-        confirmed_share = 1.0
-        if vote:
+        step_aggregate, confirmed_share = aggregate, vote.support_ratio if vote else 1.0
+        if vote and majority.correction:
+            directions = np.array(
+                np.broadcast_arrays(aggregate.majority_direction, reference.probe), np.float32
+            )
+            direction, probe = reference.metric.remove_null_space(directions)
+            step_aggregate = aggregate._replace(majority_direction=direction)
             confirmed_share = compute_confirmed_share(
-                majority.correction,
-                vote.support_ratio,
-                aggregate.majority_direction,
-                reference.dissent_axes[0],
+                majority.correction, vote.support_ratio, direction, probe
             )
         delta, distance, divergence = self._compute_delta(
-            reference, batch, aggregate, majority, confirmed_share, rng
+            reference, batch, step_aggregate, majority, confirmed_share, rng
         )
         members, separability = get_members()
         diagnostics = {
@@ -237,7 +244,7 @@ class NaturalGradientLearner:
         rng: np.random.Generator,
     ) -> tuple[IntArray, float, float]:
         """Return the step in lattice units, its step size, and its divergence."""
-        base_version = _find_median_version(batch.base_versions)
+        base_version = find_median_version(batch.base_versions)
         base_parameters = reference.get_parameters(base_version)
         kept_share = float(
             np.interp(majority.correction, (0, 1), (aggregate.tail_weights.supported.mean(), 1))
@@ -251,6 +258,7 @@ class NaturalGradientLearner:
         majority_gain = min(_MAX_MAJORITY_STEP_FRACTION * self._config.step_size / step_size, 1)
         # A conflict with a group that is larger than any coalition is no sign of an attack.
         majority_gain *= max(aggregate.tail_weights.step_fraction, reference.group_dissent.evidence)
+        majority_gain *= _compute_lag_discount(reference, batch)
         proposal = reference.step_rule.propose_step(
             aggregate, fleet_step_size, step_size, majority.correction, majority_gain
         )
@@ -272,17 +280,58 @@ class NaturalGradientLearner:
         return fleet_step_size / (1 + _MIN_CURVATURE * fleet_step_size * lag), step_size
 
     def _collect_vote(
-        self, reference: Reference, batch: GradientBatch, rows: FloatArray, scales: FloatArray
+        self, reference: Reference, comparison: Comparison, batch: GradientBatch, scales: FloatArray
     ) -> _Vote:
-        axes = reference.dissent_axes.T
-        projections, member_projections = rows @ axes * scales[:, None], reference.encoded_rows @ axes
-        lag_offsets = reference.estimate_lag_effect(_find_median_version(batch.base_versions)) @ axes
+        axes, own_projection = reference.dissent_axes.T, reference.step_rule.own_projection
+        assert batch.whitened_rows is not None
+        projections = batch.whitened_rows @ axes * scales[:, None]
+        member_projections, lag_offsets = comparison.encoded_rows @ axes, comparison.lag_effect @ axes
         medians = predict_medians(
-            member_projections, lag_offsets, reference.step_rule.own_projection, self._simulator.signal_ratio
+            member_projections,
+            lag_offsets,
+            own_projection,
+            1 if comparison.has_controls else self._simulator.signal_ratio,
+            comparison.has_controls * batch.adversary_vote_share,
         )
         dissents = compute_dissents(reference.majority.correction, projections, medians)
-        ratio = compute_support_ratio(projections, member_projections, reference.step_rule.own_projection)
+        ratio = compute_support_ratio(projections, reference.encoded_rows @ axes, own_projection)
         return _Vote(projections, medians, dissents, member_projections.std(axis=0), lag_offsets, ratio)
+
+    def _compute_correction(
+        self,
+        reference: Reference,
+        comparison: Comparison,
+        batch: GradientBatch,
+        vote: _Vote,
+        devices: DeviceAverages,
+        aggregate: Aggregate,
+    ) -> float:
+        """A dissent that the simulator's own controls share raises no correction.
+
+        If returns are skewed, the direction of a unit row depends on its episode count.
+        """
+        previous = reference.majority.correction
+        is_supported = is_simulator_supported(
+            vote.projections, aggregate.group_weights, vote.predicted_medians
+        )
+
+        def compute_correction(biases: FloatArray | float) -> float:
+            dissents, averages = vote.dissents - biases, devices._replace(dissents=devices.dissents - biases)
+            share = batch.adversary_vote_share
+            return update_correction(
+                previous, dissents, averages, vote.member_deviations, share, is_supported
+            )
+
+        correction = compute_correction(0.0)
+        if correction < previous:  # a fall that outran the newer rows would release the simulator again
+            return previous - (previous - correction) * _compute_lag_discount(reference, batch) ** 2
+        if correction == previous or comparison.has_controls or self._simulator.signal_ratio == 1:
+            return correction
+        *_, encoded_rows = reference.run_controls(np.array([reference.context.parent_version]))
+        projections = encoded_rows @ reference.dissent_axes.T + vote.lag_offsets.clip(min=0)
+        return compute_correction(
+            bound_control_dissent(compute_dissents(previous, projections, vote.predicted_medians))
+        )
 
     def _advance_state(
         self, reference: Reference, aggregate: Aggregate, majority: MajorityState, members: tuple[int, ...]
@@ -304,7 +353,8 @@ class NaturalGradientLearner:
 
     def _elect_members(
         self,
-        reference: Reference,
+        member_indexes: IntArray,
+        member_rows: FloatArray,
         rows: FloatArray,
         scales: FloatArray,
         weights: FloatArray,
@@ -313,16 +363,16 @@ class NaturalGradientLearner:
         """Return the members to retain, and the separability of the voters from all members."""
         sample = rng.permutation(np.flatnonzero(weights))[:_MAX_VOTER_COUNT]
         voter_rows = rows[sample] * scales[sample, None]
-        members = self._choose_members(reference, voter_rows, weights[sample])
-        return members, compute_separability(voter_rows, reference.simulator_rows)
+        members = self._choose_members(member_indexes, member_rows, voter_rows, weights[sample])
+        return members, compute_separability(voter_rows, member_rows)
 
     def _choose_members(
-        self, reference: Reference, voter_rows: FloatArray, weights: FloatArray
+        self, member_indexes: IntArray, member_rows: FloatArray, voter_rows: FloatArray, weights: FloatArray
     ) -> tuple[int, ...]:
         if self._config.fleet_weight == 0 or len(voter_rows) == 0:
             return ()
-        selected = self._simulator.mode.select_members(voter_rows, reference.simulator_rows, weights)
-        return tuple(reference.member_indexes[selected].tolist())
+        selected = self._simulator.mode.select_members(voter_rows, member_rows, weights)
+        return tuple(member_indexes[selected].tolist())
 
     def _choose_distance(self, reference: Reference, proposal: Proposal, base_version: int) -> float:
         """Return the multiple of the proposal's direction to move by: at most its `step_size`."""
@@ -335,7 +385,10 @@ class NaturalGradientLearner:
             return increment
 
         def compute_slope(rows: FloatArray) -> float:
-            return self._simulator.signal_ratio * float(np.mean(rows @ proposal.sensitivity))
+            slopes = rows @ proposal.sensitivity
+            if proposal.majority_sensitivity is not None:
+                slopes += reference.scale_to_encoded_units(rows) @ proposal.majority_sensitivity
+            return self._simulator.signal_ratio * float(np.mean(slopes))
 
         values = reference.metric.unwhiten_step(direction)
         base_slope = compute_slope(reference.get_rows_at_version(base_version))
@@ -361,34 +414,36 @@ class NaturalGradientLearner:
         return self._references[key]
 
 
-def _find_median_version(base_versions: IntArray) -> int:
-    """A minority cannot move the median of the declared versions out of the honest range."""
-    return int(np.quantile(base_versions, 0.5, method="lower"))
+def _compute_lag_discount(reference: Reference, batch: GradientBatch) -> float:
+    """Return a factor in (0, 1]. With a long lag, many rounds repeat about the same gradient."""
+    lag = reference.context.parent_version - find_median_version(batch.base_versions)
+    return MAX_SHORT_LAG / max(lag, MAX_SHORT_LAG)
 
 
 def _update_calibration(
-    reference: Reference,
+    comparison: Comparison,
     rows: FloatArray,
     is_nonzero: BoolArray,
     aggregate: Aggregate,
-    lag_effect: FloatArray,
     rng: np.random.Generator,
 ) -> tuple[bytes, dict[str, float]]:
     is_kept = is_nonzero & (rng.random(len(rows)) < aggregate.tail_weights.supported)
     unit_rows = rows[rng.permutation(np.flatnonzero(is_kept))[:MAX_SAMPLE_COUNT]]
     unit_rows = unit_rows * compute_unit_scales(unit_rows)[:, None]
-    unit_rows -= lag_effect
-    return reference.calibrator.update(unit_rows)
+    unit_rows -= comparison.lag_effect
+    return comparison.calibrator.update(unit_rows)
 
 
 def _update_group_dissent(
-    reference: Reference, batch: GradientBatch, rows: FloatArray, scales: FloatArray
+    reference: Reference, comparison: Comparison, batch: GradientBatch, scales: FloatArray
 ) -> GroupDissent:
+    rows = batch.whitened_rows
+    assert rows is not None
     axes, evidence = reference.group_axes, reference.group_dissent.evidence
     if reference.group_dissent.block_index == reference.context.block_index:  # a new block has no axis yet
         projections = rows @ axes.T * scales[:, None]
         limit = compute_vote_limit(len(rows), batch.adversary_share, batch.adversary_bound)
-        evidence = update_evidence(evidence, projections, reference.encoded_rows @ axes.T, limit)
+        evidence = update_evidence(evidence, projections, comparison.encoded_rows @ axes.T, limit)
     sample = slice(None, None, -(-len(rows) // MAX_SAMPLE_COUNT))
     axis = find_group_axis(rows[sample] * scales[sample, None], axes[1], reference.group_axis)
     state = GroupDissent(evidence, reference.context.block_index)
@@ -413,9 +468,55 @@ def _is_rollback_confirmed(reference: Reference, majority: MajorityState) -> boo
     return is_proposed and (majority.confirms_rollback or check.has_new_failures)
 
 
+def _is_rollback_repeated(reference: Reference) -> bool:
+    min_version = max(reference.context.parent_version - REPEATED_ROLLBACK_VERSIONS, 0)
+    return reference.check.state.rollback_version > min_version
+
+
+def _has_unconfirmed_steps(
+    reference: Reference,
+    comparison: Comparison,
+    batch: GradientBatch,
+    scales: FloatArray,
+    majority: MajorityState,
+) -> bool:
+    """Return True if this round overrules a simulator that has taken many steps before their rows arrived.
+
+    Those steps stay only if the honest median provably favours the change. Adversaries cannot raise the
+    correction of a right simulator, so they cannot cause this either.
+    """
+    is_overruled = reference.majority.correction <= MAX_QUIET_CORRECTION < majority.correction
+    if not (is_overruled and comparison.has_controls and reference.context.is_state_extensible):
+        return False
+    assert batch.whitened_rows is not None
+    projections = batch.whitened_rows @ reference.displacements[0] * scales
+    return bool(np.quantile(projections, max(1 - batch.adversary_vote_share, 0) / 2) <= 0)
+
+
+def _undo_unconfirmed_steps(reference: Reference, result: StepResult) -> StepResult:
+    state, version = reference.check.state, reference.context.parent_version
+    target = get_anchor_version(state.first_consecutive_version, version, _UNDONE_ANCHOR_PERIOD)
+    state = state._replace(
+        trusted_version=target,
+        safe_version=version + 1,
+        rollback_version=version + 1,
+        majority=encode_majority_state(MajorityState(correction=1.0)),
+    )
+    return replace(
+        result,
+        pause_reason=(
+            f"simulator_overruled: the fleet contradicts the learner's simulator, "
+            f"and does not confirm the steps from version {target} to version {version}"
+        ),
+        rollback_version=target,
+        requires_operator=_is_rollback_repeated(reference),
+        optimizer_state=encode_optimizer_state(state),
+    )
+
+
 def _create_rollback(reference: Reference, result: StepResult) -> StepResult:
     check, version = reference.check, reference.context.parent_version
-    is_repeated = check.state.rollback_version > max(version - REPEATED_ROLLBACK_VERSIONS, 0)
+    is_repeated = _is_rollback_repeated(reference)
     state = check.state._replace(safe_version=version + 1, rollback_version=version + 1)
     if is_repeated:
         state = state._replace(trusted_version=check.fallback_version)

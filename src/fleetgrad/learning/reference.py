@@ -2,10 +2,11 @@
 
 from functools import partial
 from itertools import product, starmap
+from typing import NamedTuple
 
 import numpy as np
 
-from fleetgrad.arrays import FloatArray, compute_row_norms
+from fleetgrad.arrays import FloatArray, IntArray, compute_row_norms
 from fleetgrad.config.learning import LearningConfig
 from fleetgrad.learning.calibration.update import Calibrator
 from fleetgrad.learning.defence.aggregate import WeightingBasis, compute_unit_scales
@@ -29,6 +30,24 @@ _COMPARED_STATE_COUNT = 512
 """Policies are compared on this many of the states."""
 _CORRECTIVE_BATCH_COUNT = 2
 """These batches measure how the gradient changes along a step."""
+MAX_SHORT_LAG = 4
+"""Up to this median lag, a shift of the parent's rows stands in for a run of the controls."""
+
+
+class Comparison(NamedTuple):
+    """The members with which one round's rows are compared.
+
+    Invariant: a change of the policy since the rows' versions is no difference between rows and members.
+    """
+
+    member_indexes: IntArray
+    rows: FloatArray
+    encoded_rows: FloatArray
+    lag_effect: FloatArray
+    """Honest rows exceed `encoded_rows` by this, on average."""
+    calibrator: Calibrator
+    has_controls: bool
+    """If True, the members ran the agents' episode count at the rows' versions, which adversaries declare."""
 
 
 class Reference:
@@ -117,17 +136,17 @@ class Reference:
                 # The simulator also rates a group as harmed if it is wrong about that group.
                 gain = harmed_share * (1 - self.group_dissent.evidence)
                 self.guard_direction = gain * self._convert_to_rows(gradient[None])[0]
-        # Equal members and devices must have equal rows, so the members get the encoding's noise too.
-        payloads = map(partial(encode_gradient, self.basis.spec, rng=rng.spawn(1)[0]), gradients)
-        self.encoded_rows = self._convert_to_rows(decode_gradients(self.basis.spec, list(payloads)))
-        self.encoded_rows[~gradients.any(axis=1)] = 0
-        cosines = np.vecdot(self.encoded_rows, self.simulator_rows)[gradients.any(axis=1)]
-        self._encoding_cosine = float(cosines.mean()) if len(cosines) else 1.0
+        self._control_seed, self._retained_members = [seed, version, 2], state.retained_members
+        decoded = self._add_encoding_noise(gradients, *rng.spawn(1))
+        noise_norm = np.linalg.norm(self.metric.whiten_gradients(decoded - gradients))
+        self._noise_ratio = float(noise_norm / (np.linalg.norm(gradients) + 1e-30))
+        self.encoded_rows = self._convert_to_rows(decoded)
         self.calibrator = Calibrator(
             simulator.task, calibration, self.member_indexes, self.encoded_rows, len(state.retained_members)
         )
         self._base_outputs: tuple[FloatArray, FloatArray] | None = None
         self._rows_by_version: dict[int, FloatArray] = {}
+        self._lag_effects = {version: np.zeros_like(self.probe)}
         self.check = check_version(state, version, self._measure_returns(check_plan))
         self.unsafe_displacement: FloatArray | None = None
         """If the parent is not safe: the direction that continues the change since the trusted version."""
@@ -164,6 +183,8 @@ class Reference:
         """Compute what a step needs if `version` is the median of its rows' versions."""
         self.get_base_outputs(self.get_parameters(version))
         self.get_rows_at_version(version)
+        if self._simulator.mode.moves_policy:
+            self._get_lag_effect(version)
         if self._replay:
             self._replay.start_spare_episodes()
 
@@ -198,13 +219,58 @@ class Reference:
             self._rows_by_version[version] = self._estimate_rows_at_version(version)
         return self._rows_by_version[version]
 
-    def estimate_lag_effect(self, version: int) -> FloatArray:
-        """Return the mean of those rows, minus their mean at the parent, in the units of encoded rows.
+    def scale_to_encoded_units(self, rows: FloatArray) -> FloatArray:
+        """Return the expected unit row of an agent that encodes the gradient of each of the unit `rows`.
 
-        The encoding's noise can be most of an agent's unit row, which then has that much less of any change.
+        The encoding's noise is proportional to the gradient, and can be most of a whitened row.
         """
-        rows = self.get_rows_at_version(version)
-        return np.asarray(self._encoding_cosine * (rows - self.simulator_rows[: len(rows)]).mean(axis=0))
+        noise_norms = self._noise_ratio * compute_row_norms(rows @ self.metric.factor.T)
+        return np.asarray(rows / np.hypot(1, noise_norms)[:, None])
+
+    def create_comparison(self, base_versions: IntArray) -> Comparison:
+        median_version = find_median_version(base_versions)
+        if self.context.parent_version - median_version <= MAX_SHORT_LAG:
+            members = self.member_indexes, self.simulator_rows, self.encoded_rows
+            return Comparison(
+                *members, self._get_lag_effect(median_version), self.calibrator, has_controls=False
+            )
+        indexes, rows, encoded_rows = self.run_controls(base_versions)
+        retained_count = min(len(self._retained_members), len(indexes) // 2)
+        calibrator = Calibrator(
+            self._simulator.task, self._calibration, indexes, encoded_rows, retained_count
+        )
+        return Comparison(indexes, rows, encoded_rows, 0 * rows[0], calibrator, has_controls=True)
+
+    def _get_lag_effect(self, version: int) -> FloatArray:
+        """Return the mean of `get_rows_at_version`, minus that at the parent, in encoded units."""
+        if version not in self._lag_effects:
+            rows = self.get_rows_at_version(version)
+            rows, parent_rows = map(self.scale_to_encoded_units, (rows, self.simulator_rows[: len(rows)]))
+            self._lag_effects[version] = (rows - parent_rows).mean(axis=0)
+        return self._lag_effects[version]
+
+    def run_controls(self, base_versions: IntArray) -> tuple[IntArray, FloatArray, FloatArray]:
+        """Return the indexes, rows and encoded rows of members that imitate agents with `base_versions`."""
+        rng = np.random.default_rng(self._control_seed)
+        batches = self._simulator.draw_control_batches(self._retained_members, self._calibration, rng)
+        # The retained members come first, so each half of the batches covers all versions.
+        levels = (np.arange(len(batches)) + 0.5) / len(batches)
+        versions = np.quantile(base_versions, [*levels[::2], *levels[1::2]], method="lower").tolist()
+        calls = [
+            (self.get_parameters(version), self.context.block_index, batch)
+            for version, batch in zip(versions, batches, strict=True)
+        ]
+        self._simulator.prefetch_results(calls)
+        gradients = np.concatenate(list(starmap(self._simulator.estimate_gradients, calls)))
+        rows, encoded_rows = map(self._convert_to_rows, (gradients, self._add_encoding_noise(gradients, rng)))
+        return np.concatenate([batch.member_indexes for batch in batches]), rows, encoded_rows
+
+    def _add_encoding_noise(self, gradients: FloatArray, rng: np.random.Generator) -> FloatArray:
+        """Equal members and devices must have equal rows. A gradient of zero stays zero."""
+        payloads = map(partial(encode_gradient, self.basis.spec, rng=rng), gradients)
+        decoded = decode_gradients(self.basis.spec, list(payloads))
+        decoded[~gradients.any(axis=1)] = 0
+        return decoded
 
     def _estimate_rows_at_version(self, version: int) -> FloatArray:
         """The replay is accurate only within one step."""
@@ -235,6 +301,11 @@ class Reference:
     def _convert_to_rows(self, gradients: FloatArray) -> FloatArray:
         rows = self.metric.whiten_gradients(gradients)
         return rows * compute_unit_scales(rows)[:, None]
+
+
+def find_median_version(base_versions: IntArray) -> int:
+    """A minority cannot move the median of the declared versions out of the honest range."""
+    return int(np.quantile(base_versions, 0.5, method="lower"))
 
 
 def _stack_unit_rows(*vectors: FloatArray | float) -> FloatArray:

@@ -28,6 +28,8 @@ _PERTURBATION_PERIOD = 4
 _MIN_EPISODE_COUNT, _MAX_EPISODE_COUNT = 32, 128
 _EPISODES_PER_MEMBER = 4
 _MEMBERS_PER_BATCH = 16
+_CONTROL_BATCH_COUNT, _CONTROL_BUDGET_RATIO = 16, 2
+"""The controls get this multiple of the members' steps, but at least one member in each batch."""
 _CACHED_VERSION_COUNT = 16
 
 
@@ -36,6 +38,7 @@ class MemberBatch(NamedTuple):
     seed: int
     """Fixes the episodes and the exploration noise."""
     calibration: bytes = b""
+    episode_count: int = _EPISODES_PER_MEMBER
 
 
 class SampledEpisodes(NamedTuple):
@@ -60,6 +63,8 @@ class Simulator:
         self.member_count = min(
             max(step_count // (_EPISODES_PER_MEMBER * task.horizon), min_count), max_count
         )
+        control_count = _CONTROL_BUDGET_RATIO * step_count // (config.episodes_per_gradient * task.horizon)
+        self._control_count = max(min(control_count, self.member_count), _CONTROL_BATCH_COUNT)
         self.signal_ratio: float = (config.episodes_per_gradient / _EPISODES_PER_MEMBER) ** 0.5
         """The mean of an agent's normalized gradient over that of a member here, which has other episodes."""
         self.is_linearizable = is_linearizable(basis.spec, task, _MEMBERS_PER_BATCH * _EPISODES_PER_MEMBER)
@@ -120,6 +125,18 @@ class Simulator:
         batches = np.array_split(members, -(-len(members) // _MEMBERS_PER_BATCH))
         return [MemberBatch(batch, int(rng.integers(2**63)), calibration) for batch in batches]
 
+    def draw_control_batches(
+        self, retained_members: tuple[int, ...], calibration: bytes, rng: np.random.Generator
+    ) -> list[MemberBatch]:
+        """Like `draw_batches`, for members that run as many episodes as an agent."""
+        members = draw_member_indexes(self._control_count, calibration, rng)
+        retained_members = retained_members[: len(members) // 2]
+        members[: len(retained_members)] = retained_members
+        return [
+            MemberBatch(batch, int(rng.integers(2**63)), calibration, self._config.episodes_per_gradient)
+            for batch in np.array_split(members, _CONTROL_BATCH_COUNT)
+        ]
+
     def estimate_gradients(self, parameters: FloatArray, block_index: int, batch: MemberBatch) -> FloatArray:
         """Return one row per member, zero if it is not finite."""
         blocks = estimate_block_gradients(
@@ -129,7 +146,7 @@ class Simulator:
             batch.member_indexes,
             [[block_index]] * len(batch.member_indexes),
             np.random.default_rng(batch.seed),
-            episode_count=_EPISODES_PER_MEMBER,
+            episode_count=batch.episode_count,
             discount=self._config.discount,
             population="simulator",
         )

@@ -83,7 +83,11 @@ def decode_majority_state(data: bytes) -> MajorityState:
 
 
 def predict_medians(
-    member_projections: FloatArray, lag_offsets: FloatArray, own_projection: float, signal_ratio: float
+    member_projections: FloatArray,
+    lag_offsets: FloatArray,
+    own_projection: float,
+    signal_ratio: float,
+    declared_share: float = 0.0,
 ) -> FloatArray:
     """Return, for each kind of dissent, the largest median of a fleet that agrees with the simulator.
 
@@ -93,10 +97,12 @@ def predict_medians(
 
     Each member's row has added up to `own_projection` to that direction. An agent's lag is no dissent,
     because it may still ask for what the simulator has done since: `lag_offsets` is the change since then.
+    Adversaries have chosen the versions of `declared_share` of the members, so a higher quantile applies.
     """
     offsets = lag_offsets.clip(min=0)
-    means = (member_projections.mean(axis=0) + offsets).clip(min=0)
-    medians = np.append(means, np.median(member_projections[:, 1]) + offsets[1] + own_projection)
+    quantiles = np.quantile(member_projections, (1 + declared_share) / 2, axis=0)
+    centers = (np.maximum(member_projections.mean(axis=0), quantiles) + offsets).clip(min=0)
+    medians = np.append(centers, quantiles[1] + offsets[1] + own_projection)
     return np.asarray(np.maximum(medians, signal_ratio * medians))
 
 
@@ -105,6 +111,15 @@ def compute_dissents(correction: float, projections: FloatArray, predicted_media
     probe_median, opposing_median, supporting_median = predicted_medians
     limits = [probe_median, min(opposing_median, supporting_median + _SUPPORT_TOLERANCE * (1 - correction))]
     return np.asarray(projections - limits - _DISSENT_TOLERANCES)
+
+
+def bound_control_dissent(dissents: FloatArray) -> FloatArray:
+    """Return, for each axis, how far the median of an agreeing fleet may dissent, given the controls' rows.
+
+    The quantile is two standard errors above the median. A device's average over rounds tends to the mean.
+    """
+    quantiles = np.quantile(dissents, 0.5 + len(dissents) ** -0.5, axis=0)
+    return np.asarray(np.maximum(quantiles, dissents.mean(axis=0)).clip(min=0))
 
 
 def average_dissents(
@@ -129,13 +144,13 @@ def compute_support_ratio(
 
 
 def compute_confirmed_share(
-    correction: float, support_ratio: float, majority_direction: FloatArray | float, unit_probe: FloatArray
+    correction: float, support_ratio: float, majority_direction: FloatArray, probe: FloatArray
 ) -> float:
     """Return the share of a step that the fleet confirms, within [0, 1].
 
     The round's rows confirm the simulator's part, and the earlier rounds confirm the majority's part.
     """
-    cosine = np.sum(majority_direction * unit_probe) / (np.linalg.norm(majority_direction) + 1e-20)
+    cosine = majority_direction @ probe / (np.linalg.norm(majority_direction) * np.linalg.norm(probe) + 1e-20)
     return (1 - correction) ** 2 * support_ratio + correction * float(np.clip(cosine, 0, 1))
 
 

@@ -5,9 +5,8 @@ its cluster, and a coalition that moves the policy must persist. Each device has
 follow a power iteration over the rounds: a regression on the other rows' loadings scores its row.
 That can take 30 rounds, so a device's average along the policy's displacement also defines a group.
 
-Invariant: a group loses weight only as far as the other rows oppose it, or did and never supported it since,
-and no weight exceeds one. A group that the policy can serve separately, or that exceeds the adversary bound,
-keeps its weight.
+Invariant: a group loses weight only as far as the round's other rows oppose it, and no weight exceeds one.
+A group that the policy can serve separately, or that exceeds the adversary bound, keeps its weight.
 """
 
 from typing import NamedTuple
@@ -128,8 +127,8 @@ def compute_group_weights(
     """Return the weights of the unit rows `scales[i] * rows[i]`.
 
     The averages include this round, except for the suspicions. Those outlast the extra support, which shrinks
-    with the honest gradient as the policy improves. A suspect's suspicion decays only in a round in which
-    the other rows support the suspects, whether or not `_find_groups` still separates them.
+    with the honest gradient as the policy improves. The suspects stay a group until the other rows support
+    them, whether or not `_find_groups` still separates them. Like any group, they lose weight if opposed.
     """
     opposed_losses, losses = np.zeros((2, len(rows)), np.float32)
     if np.count_nonzero(scales) < _MIN_ROW_COUNT:
@@ -140,27 +139,35 @@ def compute_group_weights(
         is_other = (memberships < memberships.max() / 2) & (scales > 0)
         if not is_other.any():
             continue
-        opposition = max(-np.median(products[is_other]), 0) / (products[is_other].std() + 1e-9)
-        group_losses = (1 - _MIN_WEIGHT) * (1 - np.exp(-opposition / _OPPOSITION_SCALE)) * memberships
+        group_losses = _compute_weight_loss(_standardize_median(products[is_other])) * memberships
         extra_supports = np.average(supports, axis=0, weights=memberships) - supports[is_other].mean(axis=0)
         np.maximum(opposed_losses, group_losses, out=opposed_losses)
         group_losses *= np.interp(extra_supports.max(), _EXTRA_SUPPORT_RANGE, (0, 1))
         np.maximum(losses, group_losses, out=losses)
     is_suspect = devices.suspicions > _MIN_SUSPICION
     is_suspect[np.argsort(-devices.suspicions, kind="stable")[adversary_bound:]] = False
-    retention = 1 - _measure_fleet_support(rows, scales, is_suspect)
+    support = _measure_fleet_support(rows, scales, is_suspect)
+    retention = np.interp(support, _FLEET_SUPPORT_RANGE, (1, 0))
     changes = np.where(is_suspect, np.maximum(opposed_losses, retention), losses) - devices.suspicions
-    losses[is_suspect] = 1 - _MIN_WEIGHT
+    losses[is_suspect] = np.maximum(opposed_losses[is_suspect], _compute_weight_loss(support))
     return GroupWeights(1 - opposed_losses, 1 - losses, devices.suspicions + _SUSPICION_RATE * changes)
 
 
 def _measure_fleet_support(rows: FloatArray, scales: FloatArray, is_suspect: BoolArray) -> float:
-    """Return how clearly the other unit rows support the sum of the suspects' unit rows, from 0 to 1."""
+    """Return the other unit rows' support for the sum of the suspects' unit rows, in standard deviations."""
     is_other = ~is_suspect & (scales > 0)
     if not (is_suspect.any() and is_other.any()):
         return 0.0
-    products = (rows @ (scales[is_suspect] @ rows[is_suspect]) * scales)[is_other]
-    return float(np.interp(np.median(products) / (products.std() + 1e-9), _FLEET_SUPPORT_RANGE, (0, 1)))
+    return _standardize_median((rows @ (scales[is_suspect] @ rows[is_suspect]) * scales)[is_other])
+
+
+def _standardize_median(products: FloatArray) -> float:
+    return float(np.median(products) / (products.std() + 1e-9))
+
+
+def _compute_weight_loss(support: float) -> float:
+    """Return the weight that a group loses if the other rows' median product with it is `support`."""
+    return float((1 - _MIN_WEIGHT) * (1 - np.exp(min(support, 0) / _OPPOSITION_SCALE)))
 
 
 def _find_groups(scales: FloatArray, devices: DeviceAverages, adversary_bound: int) -> FloatArray:

@@ -18,6 +18,8 @@ class Proposal(NamedTuple):
     """How strongly the gradients favour `direction`."""
     sensitivity: FloatArray
     """A change of the mean row changes `slope` by its product with this."""
+    majority_sensitivity: FloatArray | None = None
+    """The same for the mean encoded row, of which the majority's part of `direction` consists."""
 
 
 def take_corrective_steps(

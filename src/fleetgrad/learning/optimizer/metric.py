@@ -17,6 +17,8 @@ _MIN_RIDGE_TRACE = 4.0
 """The trace of the part of the ridge that does not depend on the Fisher matrix."""
 _MAX_NOISE_RATIO = 2.0
 """Bounds the whitened variance of the encoding noise, relative to that of the gradient."""
+_NULL_SPACE_ITERATION_COUNT = 8
+"""A direction keeps half of its length at an eigenvalue of 0.09 times the ridge. 3 and 10 gained as much."""
 
 
 class Metric:
@@ -80,6 +82,17 @@ class Metric:
     def unwhiten_step(self, step: FloatArray) -> FloatArray:
         """Return the real coefficients of a whitened step, or of each row of a matrix of steps."""
         return step.astype(np.float32) @ self._inverse_factor
+
+    def remove_null_space(self, rows: FloatArray) -> FloatArray:
+        """Return the whitened `rows` without the directions in which F is far below the ridge.
+
+        A step along those changes no action to first order, but rotates the network's features. The gradients
+        of the previous version then point along them, so the steps would oscillate and grow the weights.
+        """
+        null_parts = rows
+        for _ in range(_NULL_SPACE_ITERATION_COUNT):
+            null_parts = np.float32(self.ridge) * self.whiten_gradients(self.unwhiten_step(null_parts))
+        return np.asarray(rows - null_parts)
 
     def round_step(self, values: FloatArray, rng: np.random.Generator) -> IntArray:
         """Return integers whose expectation is `values`, and whose error is short in this metric.

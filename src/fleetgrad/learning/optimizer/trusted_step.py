@@ -46,11 +46,10 @@ class TrustedStep:
         majority_weight = correction * majority_gain * fleet_step_size / step_size
         direction = trusted_weight * direction + majority_weight * aggregate.majority_direction
         # The members' covariance stands in for that of the fleet.
-        fleet_part = (
-            trusted_weight * ratio * self._fleet_gain.scale_vector(direction) + majority_weight * direction
-        )
+        fleet_part = trusted_weight * ratio * self._fleet_gain.scale_vector(direction)
         sensitivity = self._covariance.shrink_vector(fleet_part)
         sensitivity += (
             trusted_weight * SIMULATOR_GAIN * self._covariance.shrink_vector(direction, _SIMULATOR_RIDGE)
         )
-        return Proposal(direction, step_size, float(direction @ direction), sensitivity)
+        majority_part = self._covariance.shrink_vector(majority_weight * direction) if correction else None
+        return Proposal(direction, step_size, float(direction @ direction), sensitivity, majority_part)

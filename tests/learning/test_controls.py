@@ -1,0 +1,123 @@
+"""Rows are compared with members of the same versions and episode count. Unconfirmed steps are undone."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fleetgrad.config.scenario import load_scenario
+from fleetgrad.learning.defence.displacements import ANCHOR_PERIODS
+from fleetgrad.learning.defence.majority import MAX_QUIET_CORRECTION, decode_majority_state
+from fleetgrad.learning.learner import _UNDONE_ANCHOR_PERIOD
+from fleetgrad.learning.optimizer.state import decode_optimizer_state, encode_optimizer_state
+from fleetgrad.simulation.runner import simulate_scenario
+from tests.learning.harness import Fleet, GroupedTask
+from tests.learning.test_confirmed_steps import ICE_STORE_PATH, simulate_pilot
+
+LONG_LAG = 12
+EXAGGERATED_GAINS = (3.0, 4.0)
+"""The fleet's gain is 0.5, so its rows of version 0 support this simulator's first step."""
+
+
+def simulate_slow_fleet(*overrides):
+    overrides = ["seed=503", "fleet.online_count=100", "fleet.enrolled_count=100", *overrides]
+    scenario = load_scenario(ICE_STORE_PATH, [*overrides, "fleet.link_options.min_delay_seconds=590"])
+    return simulate_scenario(scenario, 1).report
+
+
+def train_until_rollback(fleet, round_count, **options):
+    """Return the results, of which only the last can be a rollback."""
+    results = []
+    while len(results) < round_count and not (results and results[-1].rollback_version is not None):
+        results.append(fleet.train_policy(1, **options))
+    return results
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(600)
+def test_honest_fleet_on_slow_links_does_not_overrule_or_recalibrate_a_right_simulator():
+    """learner-6 (0.8.0) and attack-3."""
+    report = simulate_slow_fleet("hours=2", "environment.options.is_oracle=true")
+    assert report.mean_diagnostics["simulator_correction"] < 0.05
+    assert report.mean_diagnostics["range_error"] < 0.1
+    assert report.final_return > report.curve[0].mean_return + 1.8
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("episode_count", [8, 64])
+def test_honest_pilot_does_not_overrule_a_right_simulator_with_discrete_actions(episode_count):
+    """learner-4 (0.8.0)."""
+    overrides = ["hours=0.5", "seed=8201", f"learning.episodes_per_gradient={episode_count}"]
+    overrides += ["environment.name=tests.learning.missing_effects:VanTask"]
+    report = simulate_pilot(*overrides, "environment.options.is_oracle=true")
+    assert report.mean_diagnostics["simulator_correction"] < 0.2
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(600)
+def test_slow_fleet_returns_to_version_0_and_then_stays_above_it():
+    """margin-5 (0.8.0)."""
+    report = simulate_slow_fleet("hours=2.5", "environment.name=tests.learning.missing_effects:KilnTask")
+    assert report.rollback_count == 1
+    assert min(p.mean_return for p in report.curve if p.hours >= 1.5) >= report.curve[0].mean_return
+
+
+@pytest.mark.slow
+def test_steps_of_an_overruled_simulator_are_undone_if_their_rows_came_late():
+    fleet = Fleet(GroupedTask(EXAGGERATED_GAINS))
+    *_, result = train_until_rollback(fleet, 3 * LONG_LAG, lag=LONG_LAG)
+    version = fleet.context.parent_version
+    assert (result.rollback_version, result.requires_operator) == (0, False)
+    assert result.pause_reason.startswith("simulator_overruled")
+    assert fleet.evaluate_gain(version - 1) < fleet.evaluate_gain(version)
+    state = decode_optimizer_state(result.optimizer_state, version)
+    assert decode_majority_state(state.majority).correction > MAX_QUIET_CORRECTION
+
+
+@pytest.mark.slow
+def test_second_return_needs_an_operator():
+    fleet = Fleet(GroupedTask(EXAGGERATED_GAINS))
+    fleet.train_policy(1)
+    state = decode_optimizer_state(fleet.context.optimizer_state, 1)._replace(rollback_version=1)
+    fleet.context = replace(fleet.context, optimizer_state=encode_optimizer_state(state))
+    assert train_until_rollback(fleet, 3 * LONG_LAG, lag=LONG_LAG)[-1].requires_operator
+
+
+def test_replicas_keep_the_version_to_which_the_learner_returns():
+    assert _UNDONE_ANCHOR_PERIOD in ANCHOR_PERIODS
+
+
+@pytest.mark.slow
+def test_overruled_simulator_causes_no_pause_if_rows_come_promptly():
+    results = train_until_rollback(Fleet(GroupedTask(EXAGGERATED_GAINS)), 15, lag=1)
+    assert not any(result.pause_reason for result in results)
+    assert results[-1].diagnostics["simulator_correction"] > MAX_QUIET_CORRECTION
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("declared_lag", [0, LONG_LAG, 60])
+def test_a_fifth_cannot_pause_a_right_simulator_with_any_declared_version(declared_lag):
+    """The adversaries all oppose the change since version 0, which is what starts the return."""
+    fleet = Fleet(GroupedTask())
+    for _ in range(3 * LONG_LAG):
+        batch, reference = fleet.collect_batch(LONG_LAG), fleet.learner.get_reference(fleet.context)
+        opposition = reference.metric.factor @ reference.group_axes[1]
+        norm = np.median(np.linalg.norm(batch.gradients, axis=1))
+        batch.gradients[:8] = norm * opposition / (np.linalg.norm(opposition) + 1e-20)
+        batch.base_versions[:8] = max(fleet.context.parent_version - declared_lag, 0)
+        result = fleet.learner.compute_step(fleet.context, batch)
+        assert not result.pause_reason and result.diagnostics["simulator_correction"] <= MAX_QUIET_CORRECTION
+        fleet.commit_step(result)
+    assert fleet.evaluate_gain() > 0.8
+
+
+def test_failover_does_not_change_a_step_with_controls():
+    fleet = Fleet(GroupedTask())
+    fleet.train_policy(6)
+    batch = fleet.collect_batch(lag=6)
+    batch.base_versions[:10] = np.arange(10) % 7
+    fleet.learner.compute_step(fleet.context, fleet.collect_batch(lag=5))
+    result = fleet.learner.compute_step(fleet.context, batch)
+    fleet.restart_learner()
+    expected = fleet.learner.compute_step(fleet.context, batch)
+    assert np.array_equal(result.delta, expected.delta) and result.optimizer_state == expected.optimizer_state
