@@ -27,7 +27,11 @@ async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
         if follower.state.log_format > 1:  # otherwise release 0.7.0 may run next, and it records no grant
             contacts.close_run()
 
-    async with open_commit_log(config) as log, contextlib.AsyncExitStack() as cleanup:
+    async with (
+        open_commit_log(config) as log,
+        contextlib.AsyncExitStack() as peer_cleanup,  # ends after the devices' sockets have closed
+        contextlib.AsyncExitStack() as cleanup,
+    ):
         private_key = await wait_for_current_key(config, follower)
         channels = open_inherited_channels()
         service = GatewayService(follower, log, private_key, contacts, config.cluster_id, channels)
@@ -46,10 +50,11 @@ async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
         admission = service.admission
         admission.read_datagrams = udp_transport.read_datagrams
         http_transport = HttpListener(admission.receive_datagram, raise_connection_limit())
-        async with (
-            serve_internal_routes(config, address.gateway_ports[worker_index], service.list_peer_routes()),
-            asyncio.TaskGroup() as tasks,
-        ):
+        await peer_cleanup.enter_async_context(
+            serve_internal_routes(config, address.gateway_ports[worker_index], service.list_peer_routes())
+        )
+        peer_cleanup.push_async_callback(service.wait_for_mirrors)
+        async with asyncio.TaskGroup() as tasks:
             tasks.create_task(send_heartbeats())
             tasks.create_task(service.serve_batches())
             tasks.create_task(deriver.derive_keys())

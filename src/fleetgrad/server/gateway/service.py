@@ -68,6 +68,8 @@ _IDLE_POLL_SECONDS = 0.05
 _CLOSE_ERROR_SECONDS = 0.25
 """A worker learns the time of the next close from the last entry, so its estimate can be late."""
 _QUEUE_BATCH_SIZE = 64
+_DRAIN_SECONDS = 1.0
+"""Twice the mirrors' polling interval at the default `round_seconds`, and half the supervisor's timeout."""
 
 logger = logging.getLogger(__name__)
 
@@ -292,6 +294,13 @@ class GatewayService:
             logger.exception("cannot answer agent_index=%d", batch.rows["agent_index"][0])
             self.responder.drop_requests(batch, "dropped_internal_error")
             return []
+
+    async def wait_for_mirrors(self) -> None:
+        """Before an exit, let the other replicas' learners copy the last pending submissions."""
+        end_time = time.monotonic() + _DRAIN_SECONDS
+        while self._gateway.pending.agent_count and (seconds := end_time - time.monotonic()) > 0:
+            with contextlib.suppress(asyncio.CancelledError):  # both the supervisor and its parent may signal
+                await asyncio.sleep(seconds)
 
     def list_peer_routes(self) -> list[web.RouteDef]:
         return [
