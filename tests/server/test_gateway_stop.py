@@ -36,6 +36,7 @@ def test_gateway_serves_its_peers_after_it_has_closed_the_devices_port(tmp_path,
         monkeypatch.setattr(gateway, "UdpListener", lambda *arguments: listener)
         monkeypatch.setattr(gateway, "HttpListener", lambda *arguments: listener)
         monkeypatch.setattr(gateway, "serve_internal_routes", serve_routes)
+        monkeypatch.setattr(gateway, "send_heartbeats", AsyncMock())
         monkeypatch.setattr(service.GatewayService, "serve_batches", hold_submission)
         task = asyncio.create_task(gateway.serve_gateway(config, 0))
         await is_serving.wait()
@@ -45,6 +46,7 @@ def test_gateway_serves_its_peers_after_it_has_closed_the_devices_port(tmp_path,
         await asyncio.sleep(0)
         events.append("poll")
         await asyncio.wait([task])
+        assert task.cancelled()
 
     asyncio.run(run_test())
     assert events == ["poll", "routes_closed"]
