@@ -374,3 +374,22 @@ def test_revocation_of_a_stopped_device_is_saved_on_a_full_disk(device):
     restored = Controller(World(SMALL_SPEC), store=device.store)
     restored.world.run_until(restored.count_applied, HOUR)
     assert not may_act(restored)
+
+
+@pytest.mark.parametrize("error_number", [errno.ENOSPC, errno.EROFS])
+@pytest.mark.parametrize("offline_seconds", [0, 600])
+def test_restart_on_an_unwritable_disk_never_acts_on_an_older_version(error_number, offline_seconds):
+    """t-clients-4."""
+    world = World()
+    device = Controller(world, store=FailingStore())
+    world.run_until(lambda: may_act(device), 60)
+    device.store.error_number = error_number
+    saved_version = device.agent.policy.version
+    world.run_until(lambda: device.agent.policy.version > saved_version + 10, HOUR)
+    version, device.loss = device.agent.policy.version, 1.0
+    device.restart_process()
+    for second in range(offline_seconds + 1200):
+        device.loss = float(second < offline_seconds)
+        world.run_for(1)
+        assert not may_act(device) or device.agent.policy.version >= version
+    assert may_act(device)

@@ -125,6 +125,7 @@ class Persistence:
                 self._channel.restore(channel_copy, now)
         if document and document["owner"] == self._owner:
             self._restore_policies(document)
+            self._uninstall_outdated_policy()
         elif (
             document and self._has_earlier_key(document) and (base := self._restore_verified_policy(document))
         ):
@@ -137,6 +138,16 @@ class Persistence:
             )
             if self._saved_lease.continued_version == self._stable.state.held_version:
                 self._stable.state = self._stable.state._replace(continues_on_held=True)
+
+    def _uninstall_outdated_policy(self) -> None:
+        """If the disk refused a later version in this boot, the saved one is only the base of an update."""
+        unsaved, sync = self._boot_store and self._boot_store.read("unsaved-version"), self._sync
+        if (
+            unsaved
+            and unsaved["owner"] == self._owner
+            and (sync.installed or sync.initial).version < unsaved["version"]
+        ):
+            sync.installed = sync.download = None
 
     def _has_earlier_key(self, document: Document) -> bool:
         """Return whether this device saved `document` under another server key. Its owner must differ."""
@@ -334,6 +345,11 @@ class Persistence:
             return
         self._saved_progress = progress if self._write_policies() else ()
         self._download_save_count += download is not None
+        if not self._saved_progress and sync.installed and self._boot_store is not None:
+            with contextlib.suppress(OSError):  # the next reply repeats it
+                self._boot_store.write(
+                    "unsaved-version", {"owner": self._owner, "version": sync.installed.version}
+                )
 
     def _write_policies(self) -> bool:
         sync, download = self._sync, self._sync.download
