@@ -402,7 +402,8 @@ fg_status fg_reconstruct_parameters(const fg_model *model, const int32_t *coeffi
 
 /* Network */
 
-/* Writes activations[activation_count], and returns the linear outputs: its last action_size elements. */
+/* Writes activations[activation_count], and returns the linear outputs: its last action_size elements.
+ * `observation` is scaled: (value - observation_offset) / observation_scale, as in the provisioning file. */
 const float *fg_run_network(const fg_model *model, const float *parameters, const float *observation,
                             float *activations);
 

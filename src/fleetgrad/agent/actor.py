@@ -12,6 +12,7 @@ from fleetgrad.agent.batch import Batch, Step, is_finite
 from fleetgrad.agent.document_directory import DocumentDirectory
 from fleetgrad.agent.input_check import WINDOW_STEP_COUNT, InputCheck
 from fleetgrad.agent.loggers import get_logger
+from fleetgrad.agent.observation_scaling import ObservationScaler
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.agent.sources import Gradient, LatestGradient, get_exploring_spec
@@ -45,8 +46,19 @@ class Actor:
     While an `InputCheck` finds a fault, `source.fault` names it and no gradient is computed.
     """
 
-    def __init__(self, basis: BlockBasis, episode_count: int, discount: float | None = None) -> None:
-        """A `discount` of None or 0 follows the episode length."""
+    def __init__(
+        self,
+        basis: BlockBasis,
+        episode_count: int,
+        discount: float | None = None,
+        *,
+        is_scaled: bool | None = None,
+    ) -> None:
+        """A `discount` of None or 0 follows the episode length.
+
+        With `is_scaled=False`, observations are the environment's own, and get the provisioned scaling.
+        Otherwise the firmware has applied it. With None, no policy acts while they seem unscaled.
+        """
         if episode_count != 0 and episode_count < _MIN_EPISODE_COUNT:
             raise InputError(f"episode_count={episode_count} is neither 0 nor at least {_MIN_EPISODE_COUNT}")
         self.source = LatestGradient()
@@ -70,6 +82,7 @@ class Actor:
         self._check = ReturnCheck()
         self._documents: DocumentDirectory | None = None
         self._input_check = InputCheck()
+        self._scaler = ObservationScaler(is_scaled)
         self._rewards: list[float] = []
         self._activities: set[DeviceActivity] = set()
         """These two are of the current episode."""
@@ -80,6 +93,8 @@ class Actor:
             raise InputError(
                 f"observation has shape {np.shape(observation)}, expected ({self._spec.observation_size},)"
             )
+        offsets, scales = self.source.observation_offset, self.source.observation_scale
+        observation = self._scaler.convert_observation(observation, offsets, scales)
         if self._documents is None and self.source.state_directory and not self._rewards:
             self._documents = DocumentDirectory(self.source.state_directory)
             saved_check = self._documents.read_document(_CHECK_FILE_NAME, ReturnCheck.from_document)

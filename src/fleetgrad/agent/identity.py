@@ -14,6 +14,7 @@ from fleetgrad.protocol.certificates import FLEET_ID_SIZE, Root
 from fleetgrad.protocol.envelope import KEY_SIZE, derive_public_key
 
 IDENTITY_FORMAT_VERSION = 1
+_SCALING_NAMES = ("observation_offset", "observation_scale")
 
 
 @dataclass(frozen=True)
@@ -34,6 +35,9 @@ class Identity:
     """Without it, the device cannot follow a replacement of the server key."""
     key_generation: int = 0
     """Of `server_public_key`."""
+    observation_offset: tuple[float, ...] = ()
+    observation_scale: tuple[float, ...] = ()
+    """The policy's input is (observation - offset) / scale. Both are empty if the file lacks them."""
 
 
 def encode_server_fields(server_public_key: bytes, root: Root | None, key_generation: int) -> Document:
@@ -45,6 +49,7 @@ def encode_server_fields(server_public_key: bytes, root: Root | None, key_genera
 
 
 def convert_to_document(identity: Identity) -> Document:
+    scaling = {name: getattr(identity, name) for name in _SCALING_NAMES if identity.observation_scale}
     return {
         "format_version": IDENTITY_FORMAT_VERSION,
         "name": identity.name,
@@ -52,6 +57,7 @@ def convert_to_document(identity: Identity) -> Document:
         **encode_server_fields(identity.server_public_key, identity.root, identity.key_generation),
         "replicas": tuple(map(asdict, identity.replicas)),
         "spec": asdict(identity.spec),
+        **scaling,
     }
 
 
@@ -107,6 +113,8 @@ def read_identity(path: Path, private_key: bytes | None = None) -> Identity:
             spec=PolicySpec(**{**document["spec"], "hidden_sizes": tuple(document["spec"]["hidden_sizes"])}),
             root=_read_root(document),
             key_generation=document.get("key_generation", 0),
+            observation_offset=tuple(map(float, document.get("observation_offset", ()))),
+            observation_scale=tuple(map(float, document.get("observation_scale", ()))),
         )
         _validate_identity(identity)
     except KeyError as error:
@@ -126,6 +134,12 @@ def _validate_identity(identity: Identity) -> None:
         raise ValueError(f"root_public_key must have {KEY_SIZE} bytes, and fleet_id {FLEET_ID_SIZE}")
     if not (type(identity.key_generation) is int and 0 <= identity.key_generation < 2**64):
         raise ValueError(f"key_generation={identity.key_generation!r} is not an unsigned 64-bit integer")
+    sizes = {len(identity.observation_offset), len(identity.observation_scale)}
+    if sizes not in ({0}, {spec.observation_size}) or 0 in identity.observation_scale:
+        raise ValueError(
+            f"observation_offset and observation_scale need observation_size={spec.observation_size} values "
+            "each, and no scale of 0"
+        )
     if not identity.replicas:
         raise ValueError("replicas is empty")
     for replica in identity.replicas:

@@ -17,6 +17,7 @@ import msgspec
 
 from fleetgrad.agent.identity import Identity, convert_to_document, encode_server_fields
 from fleetgrad.agent.store import Document, write_private_file
+from fleetgrad.config.environment import BUILDINGS
 from fleetgrad.coordinator.entries import Entry, Restore, RestoreKind
 from fleetgrad.deployment.operators import read_operator_certificate
 from fleetgrad.deployment.rehearsals import find_rehearsal_index
@@ -30,6 +31,8 @@ from fleetgrad.server.files import create_directory_durably, lock_directory
 
 _WRITER_THREAD_COUNT = 8
 _PROBE_FILE = ".write-probe"
+_MAX_SCALED_OBSERVATION_SIZE = 1000
+"""With more, the scaling could exceed the 64 KiB that the C program accepts for a file."""
 _MAX_STEM_LENGTH = 245
 """A file name has at most 255 bytes, and the staging file of `<stem>.json` adds 10."""
 _SHORT_STEM_LENGTH = 200
@@ -96,9 +99,16 @@ class Provisioner:
     def __init__(self, client: AdminClient, output_directory: Path) -> None:
         self._client = client
         self._output_directory = output_directory
-        key, spec = confirm_server_key(client), client.get_job().spec
+        key, (config, spec) = confirm_server_key(client), client.get_job()
         replicas = client.list_agent_addresses(client.fetch_replicas())
         self._template = Identity("", b"", key.public_key, replicas, spec, key.root, key.generation)
+        # A building's scaling is a constant of the agent's package, and its job can have megabytes.
+        has_scaling = (
+            config.environment.name != BUILDINGS and spec.observation_size <= _MAX_SCALED_OBSERVATION_SIZE
+        )
+        if has_scaling and (inputs := client.read_job().inputs):
+            _, offsets, scales = zip(*inputs.observation_schema.values(), strict=True)
+            self._template = replace(self._template, observation_offset=offsets, observation_scale=scales)
 
     def get_path(self, name: str) -> Path:
         stem = quote(name, safe="")

@@ -1,0 +1,64 @@
+"""t-clients-3: `Actor` scales a device's observations, or refuses those that seem unscaled."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from fleetgrad.agent.actor import Actor
+from fleetgrad.agent.identity import read_identity, write_identity
+from fleetgrad.agent.runtime import AgentRuntime
+from fleetgrad.errors import InputError
+from fleetgrad.protocol.messages import DeviceFault
+from tests.agent.test_actor import BASIS, OBSERVATION, SPEC, create_policy, get_deployed_action
+from tests.agent.vectors import IDENTITY
+
+POLICY, OFFSETS, SCALES = create_policy(1), (50.0, 12.0, 0.0), (10.0, 8.0, 1.0)
+UNSCALED_OBSERVATION = OBSERVATION * SCALES + OFFSETS
+
+
+def create_actor(scales=SCALES, offsets=OFFSETS, **options):
+    actor = Actor(BASIS, 0, **options)
+    actor.source.observation_offset, actor.source.observation_scale = offsets, scales
+    return actor
+
+
+def test_actor_applies_the_scaling_of_the_provisioning_file(tmp_path):
+    replicas = (replace(IDENTITY.replicas[0], host="127.0.0.1"),)
+    identity = replace(
+        IDENTITY, spec=SPEC, replicas=replicas, observation_offset=OFFSETS, observation_scale=SCALES
+    )
+    write_identity(path := tmp_path / "device.json", identity)
+    actor = Actor(BASIS, 0, is_scaled=False)
+    with AgentRuntime(read_identity(path), tmp_path / "state", BASIS, actor.source):
+        assert actor.select_action(POLICY, UNSCALED_OBSERVATION) == get_deployed_action(POLICY)
+    write_identity(path, replace(identity, observation_scale=(1.0,)))
+    with pytest.raises(InputError, match="observation_size=3"):
+        read_identity(path)
+
+
+def test_unscaled_observations_are_refused_by_default(caplog):
+    actor = create_actor()
+    for _ in range(5):
+        assert actor.select_action(POLICY, UNSCALED_OBSERVATION) is None
+        actor.record_reward(1.0)
+    actor.end_episode()
+    assert actor.source.fault == DeviceFault.INVALID_SENSOR and "is_scaled=False" in caplog.text
+
+
+@pytest.mark.parametrize("is_scaled", [None, True])
+def test_firmware_that_scales_keeps_acting(is_scaled):
+    actor = create_actor(is_scaled=is_scaled)
+    assert actor.select_action(POLICY, OBSERVATION) == get_deployed_action(POLICY)
+    for observation in np.random.default_rng(0).normal(0, 3, (500, 3)):
+        assert actor.select_action(POLICY, observation) is not None
+
+
+def test_scaling_without_provisioned_values_is_an_error():
+    with pytest.raises(InputError, match="observation_scale"):
+        create_actor((), (), is_scaled=False).select_action(POLICY, OBSERVATION)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="t-clients-3: they could be scaled values")
+def test_small_unscaled_observations_are_refused_by_default():
+    assert create_actor((0.01,) * 3, (0.0,) * 3).select_action(POLICY, 0.01 * OBSERVATION) is None
