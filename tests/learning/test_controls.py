@@ -63,6 +63,15 @@ def test_slow_fleet_returns_to_version_0_and_then_stays_above_it():
 
 
 @pytest.mark.slow
+@pytest.mark.timeout(600)
+def test_overruled_simulator_does_not_repeat_its_loss_after_the_return():
+    """With a part of the step, it lost 3.8 again by minute 110."""
+    overrides = ["hours=2", "seed=504", "fleet.attack=member_selection"]
+    report = simulate_slow_fleet(*overrides, "environment.name=tests.learning.missing_effects:KilnTask")
+    assert min(p.mean_return for p in report.curve if p.hours >= 1.5) > report.curve[0].mean_return - 1.5
+
+
+@pytest.mark.slow
 def test_steps_of_an_overruled_simulator_are_undone_if_their_rows_came_late():
     fleet = Fleet(GroupedTask(EXAGGERATED_GAINS))
     *_, result = train_until_rollback(fleet, 3 * LONG_LAG, lag=LONG_LAG)

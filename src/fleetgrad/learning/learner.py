@@ -258,9 +258,11 @@ class NaturalGradientLearner:
         majority_gain = min(_MAX_MAJORITY_STEP_FRACTION * self._config.step_size / step_size, 1)
         # A conflict with a group that is larger than any coalition is no sign of an attack.
         majority_gain *= max(aggregate.tail_weights.step_fraction, reference.group_dissent.evidence)
-        majority_gain *= _compute_lag_discount(reference, batch)
+        lag_discount, correction = _compute_lag_discount(reference, batch), majority.correction
+        if lag_discount < 1 and correction > MAX_QUIET_CORRECTION:
+            correction = 1.0  # the simulator's remaining part would add up until newer rows arrive
         proposal = reference.step_rule.propose_step(
-            aggregate, fleet_step_size, step_size, majority.correction, majority_gain
+            aggregate, fleet_step_size, step_size, correction, lag_discount * majority_gain
         )
         distance = self._choose_distance(reference, proposal, base_version)
         values = reference.metric.unwhiten_step(distance * proposal.direction)
