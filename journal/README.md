@@ -48,6 +48,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [confirmation-interval](decisions/confirmation-interval.md): Confirm the head every 0.06 s
 - [confirmed-steps](decisions/confirmed-steps.md): A long step needs the fleet's confirmation
 - [containers](decisions/containers.md): Identify a disk by its sentinel's birth time, and start empty volumes from the repository
+- [contradictions-0.8.0](decisions/contradictions-0.8.0.md): Contradictions between the documents of 0.8.0
 - [contradictions](decisions/contradictions.md): Contradictions between the documents of 0.6.0
 - [controller-inputs](decisions/controller-inputs.md): A control loop that cannot fail
 - [corrective-steps](decisions/corrective-steps.md): Corrective steps
@@ -154,6 +155,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [silent-failover](decisions/silent-failover.md): Failover after a silent failure
 - [simulator-pipeline](decisions/simulator-pipeline.md): The simulator, from 76 to 100 times real time
 - [simulator-processes](decisions/simulator-processes.md): The simulator with a heavier learner: 150 times real time was missed
+- [skipped-tests](decisions/skipped-tests.md): A skipped test fails in CI, unless no installation could make it run
 - [slots-and-pauses](decisions/slots-and-pauses.md): Slots, the adversary bound and pauses
 - [small-fleets](decisions/small-fleets.md): Three adversaries among ten
 - [speed](decisions/speed.md): Speed of the gateway and the simulator
@@ -239,6 +241,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [repeat-1](bugs/agent/repeat-1-task-limit-stops-setpoints.md),
 [repeat-2](bugs/agent/repeat-2-blocked-log-blocks-setpoints.md),
 [review-14](bugs/agent/review-14-0.8.0-limits-on-an-unwritable-disk.md),
+[t-clients-4](bugs/agent/t-clients-4-restart-acts-on-older-version.md),
 [trial-4](bugs/agent/trial-4-failed-starts-use-budget.md),
 [trial-5](bugs/agent/trial-5-hung-http-at-task-limit.md),
 [variant-5](bugs/agent/variant-5-blocked-listener-loses-outcomes.md),
@@ -324,6 +327,8 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [reports-11](bugs/commands/reports-11-partial-enrolment.md),
 [restore-8](bugs/commands/restore-8-0.8.0-operator-trusts-old-authority.md),
 [review-11](bugs/commands/review-11-0.8.0-ended-ramps-count.md),
+[root-1](bugs/commands/root-1-0.8.0-leaked-root-is-kept.md),
+[runbook-1](bugs/commands/runbook-1-0.8.0-replacement-after-a-restore-is-refused.md),
 [scale-2](bugs/commands/scale-2-0.8.0-rollout-commands-slowed-an-enrolment.md),
 [scale-2](bugs/commands/scale-2-large-rollback.md),
 [stop-1](bugs/commands/stop-1-0.8.0-new-spelling-escapes.md),
@@ -375,6 +380,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [override-1](bugs/controller/override-1-long-override-changes-to-idle-setpoint.md),
 [recorded-21](bugs/controller/recorded-21-fault-checks-err.md),
 [recorded-22](bugs/controller/recorded-22-recovery-starts-the-heater.md),
+[t-clients-3](bugs/controller/t-clients-3-unscaled-observations.md),
 [thermostat-1](bugs/controller/thermostat-1-upgrade-reverses-override-after-gap.md),
 [variant-2](bugs/controller/variant-2-setback-hold-keeps-old-season.md)
 
@@ -434,6 +440,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [savings-4](bugs/files/savings-4-energy-credit-column-ignored.md),
 [savings-5](bugs/files/savings-5-three-meter-file-faults.md),
 [skew-2](bugs/files/skew-2-title-unit-dropped.md),
+[skew-4](bugs/files/skew-4-0.8.0-title-contradicts-assumed-unit.md),
 [skew-4](bugs/files/skew-4-unknown-title-units.md),
 [t-stops-2](bugs/files/t-stops-2-hour-ending-events.md),
 [tally-1](bugs/files/tally-1-unit-of-a-standing-charge.md),
@@ -571,6 +578,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [defect-1](bugs/replicas/defect-1-excluded-member-never-retries.md),
 [defect-2](bugs/replicas/defect-2-moved-wal-keeps-its-vote.md),
 [defect-3](bugs/replicas/defect-3-all-wals-replaced-at-once.md),
+[flaky-1](bugs/replicas/flaky-1-unretrieved-status-error.md),
 [fleet-1](bugs/replicas/fleet-1-0.8.0-simulated-fleet-ignores-added-replicas.md),
 [followup-3](bugs/replicas/followup-3-replaced-wal-votes.md),
 [followup-4](bugs/replicas/followup-4-busy-peer-delays-copy.md),
@@ -636,9 +644,11 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [storage-8](bugs/replicas/storage-8-storage-only-replica.md),
 [sync-1](bugs/replicas/sync-1-crash-just-after-a-disk-hang.md),
 [sync-2](bugs/replicas/sync-2-large-entry-restarts-follower.md),
+[t-core-2](bugs/replicas/t-core-2-graceful-stop-costs-slots.md),
 [t-restore-4](bugs/replicas/t-restore-4-downgrade-starts.md),
 [variant-6](bugs/replicas/variant-6-delayed-eviction.md),
-[verification-delays-a-rejoin](bugs/replicas/verification-delays-a-rejoin.md)
+[verification-delays-a-rejoin](bugs/replicas/verification-delays-a-rejoin.md),
+[waiting-1](bugs/replicas/waiting-1-0.8.0-waiting-requests-fill-http.md)
 
 ### reports
 
@@ -662,8 +672,11 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [reports-5](bugs/reports/reports-5-late-enrolment-shortens-report.md),
 [reports-6](bugs/reports/reports-6-partial-day-biases-report.md),
 [reports-7](bugs/reports/reports-7-check-accepts-violations.md),
+[savings-1](bugs/reports/savings-1-0.8.0-share-changes-during-an-event.md),
 [savings-1](bugs/reports/savings-1-unrelated-revocations-hide-attrition.md),
+[savings-2](bugs/reports/savings-2-0.8.0-regional-gap-invents-a-saving.md),
 [savings-2](bugs/reports/savings-2-regional-pilot-ignored.md),
+[savings-3](bugs/reports/savings-3-0.8.0-departures-among-called-devices.md),
 [second-1](bugs/reports/second-1-0.8.0-departure-during-a-ramp.md),
 [tally-5](bugs/reports/tally-5-needless-unreliable-reports.md),
 [user-1](bugs/reports/user-1-0.8.0-ramp-splits-period.md),
@@ -712,6 +725,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [epoch-7](bugs/restores/epoch-7-unrelated-cluster-at-source-path.md),
 [fork-3](bugs/restores/fork-3-0.8.0-takeover-omits-fork.md),
 [fork-3](bugs/restores/fork-3-restored-copy-leaves-no-record.md),
+[fork-record-1](bugs/restores/fork-record-1-damaged-record-hides-forks.md),
 [last-2](bugs/restores/last-2-message-ends-current-exclusion.md),
 [leads-1](bugs/restores/leads-1-0.8.0-large-rollback-needs-repository.md),
 [leads-2](bugs/restores/leads-2-0.8.0-new-disk-stops-devices.md),
@@ -723,6 +737,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [manual-2](bugs/restores/manual-2-restore-resets-baseline.md),
 [manual-4](bugs/restores/manual-4-second-restore-history.md),
 [members-4](bugs/restores/members-4-0.8.0-backup-over-a-slow-link.md),
+[observed-5](bugs/restores/observed-5-fork-omits-the-successor.md),
 [operator-2](bugs/restores/operator-2-repeated-command-without-receipt.md),
 [operator-4](bugs/restores/operator-4-receipt-order.md),
 [operator-5](bugs/restores/operator-5-unreadable-receipts.md),
@@ -843,6 +858,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [learning-7](bugs/rounds/learning-7-active-count-in-a-pause.md),
 [learning-9](bugs/rounds/learning-9-population-after-reconfiguration.md),
 [listed-11](bugs/rounds/listed-11-0.8.0-shrunken-sampled-fleet-pauses.md),
+[listed-20](bugs/rounds/listed-20-attack-delays-honest-gradients.md),
 [load-2](bugs/rounds/load-2-preemption-with-latency.md),
 [load-5](bugs/rounds/load-5-request-after-enrolment.md),
 [load-6](bugs/rounds/load-6-quarantines-starve-overdue-round.md),
@@ -890,6 +906,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [ledger-2](bugs/stop-counts/ledger-2-saved-clock-sample-counts-expired-leases.md),
 [limits-2](bugs/stop-counts/limits-2-0.8.0-wait-counts-earlier-stop.md),
 [limits-3](bugs/stop-counts/limits-3-0.8.0-wait-counts-offline-devices.md),
+[listed-6](bugs/stop-counts/listed-6-crash-presumes-unconnected-devices.md),
 [median-1](bugs/stop-counts/median-1-slow-clock-hides-devices.md),
 [outlier-6](bugs/stop-counts/outlier-6-stopped-submit-counts-as-unstopped.md),
 [pilot-4](bugs/stop-counts/pilot-4-slow-clock-spreads-old-reports.md),
