@@ -2,13 +2,14 @@
 
 import random
 import time
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.errors import FleetgradError
-from tests.server.devices.test_stop_wait import Fleet, pass_rounds
+from tests.server.devices.test_stop_wait import HOSPITALS, Fleet, pass_rounds
 
 FAULTS = ["restore", "rejoin", "rejoin and rollback"]
 
@@ -127,3 +128,19 @@ def test_repeated_stop_does_not_succeed_by_silence_or_by_other_devices(tmp_path,
     fleet.poll_devices(range(21))
     with pytest.raises(FleetgradError, match="3 offline devices may still act"):
         fleet.wait_for_stop(fleet.set_share(0.0, labels=labels), labels)
+
+
+def test_control_group_does_not_complete_the_stop_of_a_restore(tmp_path, monkeypatch):
+    """stop-10: only the device with the label `hospital` was in the rollout."""
+    fleet = Fleet(tmp_path, monkeypatch)
+    fleet.set_share(0.0)
+    fleet.set_share(1.0, labels={"group": "hospital"})
+    fleet.poll_devices(range(24))
+    fleet.restore_cluster()
+    control_indexes = [index for index in range(24) if index not in HOSPITALS]
+    for poll_devices in (fleet.poll_devices, partial(pass_rounds, fleet)):
+        poll_devices(control_indexes)
+        with pytest.raises(FleetgradError, match=r"0 of 0 online .* 1 offline devices may still act"):
+            fleet.wait_for_stop()
+    fleet.poll_devices(HOSPITALS)
+    assert fleet.wait_for_stop().stopped_count == 1

@@ -6,8 +6,8 @@ its labels that had yet to acknowledge an earlier stop. A revocation awaits ever
 Invariant: each of these devices that may hold a lease counts against the command, whatever other commands do
 and however long it is silent. Only an own device counts for it, by an acknowledgement that ended a lease.
 A device that may be one of them, but is not known to be, counts only against it.
-A presumed lease counts like a recorded one, in both directions. A device whose report may be lost counts as
-online until it has had the time for three polls.
+A presumed lease counts against the command like a recorded one, and for it if the device was in the rollout.
+A device whose report may be lost counts as online until it has had the time for three polls.
 """
 
 import numpy as np
@@ -87,13 +87,11 @@ def _select_devices(
 
 
 def _has_presumed_lease(view: TableView, rows: slice, command_index: int) -> BoolArray:
-    """Return whether the command may have ended a lease whose record is missing."""
+    """Return whether the command may have ended a lease that the log permitted, and whose record is lost."""
     log, columns = view.permissions.log, view.permissions.columns
-    if command_index == log.restore_index:
-        return np.asarray(
-            (np.arange(rows.start, rows.stop) <= log.restored_count)
-            & (columns["revocation_index"][rows] - 1 >= log.restore_index)  # 0 wraps around
-        )
+    if command_index == log.restore_index:  # the entry before it sets every share to 0
+        stop_indexes = (columns[name][rows] for name in ("stop_index", "previous_stop_index"))
+        return np.asarray(np.any([indexes == command_index - 1 for indexes in stop_indexes], axis=0))
     start_indexes, end_indexes = columns["start_index"][rows], columns["stop_index"][rows]
     if command_index == log.rollback_index:  # of the devices that were in the rollout then
         is_in_rollout = (start_indexes > end_indexes) | (end_indexes > command_index)
