@@ -209,6 +209,13 @@ def test_repeated_outliers_do_not_hide_a_harmful_policy(outlier, outlier_indexes
     assert sum(run_check(returns, reference_count)[-50:]) <= 11
 
 
+@pytest.mark.parametrize("seed", range(8))
+def test_two_plausible_outliers_do_not_hide_a_harmful_policy(seed):
+    returns = np.vstack([create_returns(-10, -7, 40), create_returns(-10, -30, 43)])
+    returns[[30, 35]] = 300
+    assert sum(run_check(returns, seed=seed)[40:]) == 7
+
+
 @pytest.mark.parametrize("outlier", [-300, -1e9])
 @pytest.mark.parametrize("period", [7, 14])
 @pytest.mark.parametrize("end_index", [100, 300])

@@ -135,6 +135,10 @@ def start_until_request(cluster, name, method_name):
     return supervisor
 
 
+def count_voters(cluster):
+    return sum(not member.is_learner for member in cluster.list_members(A))
+
+
 @pytest.mark.cluster
 @pytest.mark.fault
 @pytest.mark.parametrize("method_name", ["put_value", "run_transaction", "remove_member"])
@@ -146,8 +150,10 @@ def test_replica_that_rejoins_during_a_paused_eviction_keeps_its_member(five_rep
     cluster.commit_entries(3, [A])
     rejoining_supervisor = start_until_request(cluster, D, "promote_learner")
     evicting_supervisor = start_until_request(cluster, E, method_name)
+    assert count_voters(cluster) in (4, 5)  # with three, two of the five replicas could commit
     rejoining_supervisor.resume()
     cluster.wait_until_ready([D])
+    assert count_voters(cluster) in (4, 5)
     member_id = cluster.get_member_id(D)
     evicting_supervisor.resume()
     cluster.assert_recovered()

@@ -4,9 +4,11 @@ import numpy as np
 import pytest
 
 from tests.agent import test_home_controller
+from tests.agent.returns import create_returns, run_check
 from tests.envs import test_buildings
 from tests.estimation import test_pathwise
 from tests.learning import test_defence, test_linearization, test_trusted_steps
+from tests.learning.harness import Fleet, GroupedTask
 
 pytestmark = pytest.mark.slow
 
@@ -54,3 +56,35 @@ def test_precooling_beats_the_thermostat_at_the_default_peak_charge():
 @expect_failure("weakened-1: the cosine is above -0.95 at the default peak_charge")
 def test_score_function_matches_the_pathwise_gradient_at_the_default_peak_charge():
     test_pathwise.assert_negated_score_function_opposes_pathwise_gradient(test_pathwise.TASK)
+
+
+@expect_failure("review-15 (0.8.0): the learner follows a hostile majority, and only alerts")
+def test_adversarial_majority_does_not_stop_training():
+    fleet = Fleet(GroupedTask())
+    fleet.train_policy(20, attack=lambda rows: -rows[:28], adversary_count=28, rotation_rounds=10)
+    assert fleet.evaluate_gain() > 0.8
+
+
+@expect_failure("review-15 (0.8.0): the learner follows a hostile majority, and only alerts")
+def test_takeover_is_rolled_back():
+    fleet = Fleet()
+    fleet.train_policy(20)
+    for _ in range(100):
+        result = fleet.train_policy(1, attack=lambda rows: -rows[:28], adversary_count=28)
+        if result.pause_reason:
+            break
+    assert result.pause_reason.startswith("simulator_fall")
+    assert result.rollback_version >= 20
+    assert fleet.evaluate_gain() > 0.75
+
+
+@expect_failure("review-18 (0.8.0): an outlier in a pair costs up to three episodes")
+@pytest.mark.parametrize(
+    ("policy_return", "outlier", "max_count"), [(-60, 1e9, 7), (-30, -1e9, 43 - 39)], ids=["harmful", "good"]
+)
+def test_outlier_does_not_prolong_a_trial(policy_return, outlier, max_count):
+    """`max_count` limits the episodes with the lower of the two returns."""
+    returns = np.vstack([create_returns(-10, -7, 40), create_returns(-40, policy_return, 43)])
+    returns[44] = outlier
+    for seed in range(8):
+        assert run_check(returns, seed=seed)[40:].count(int(policy_return < -40)) <= max_count

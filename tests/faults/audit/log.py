@@ -398,6 +398,8 @@ class Log(Findings):
         self.update_state(round_count=self.state.round_count + 1)
         records = list(decode_manifest(manifest))
         self.check_slots(records, round_index, consumes_slots, next_rounds)
+        forecast = fields[11] if len(fields) > 11 else None
+        self.slots.sampling_plan = forecast and len(forecast) > 6 and forecast[6] and forecast[6][:2]
         applied_count = self.replay_manifest(records, step[0] if step else None)
         if step:
             min_count = max(self.config["min_accepted_count"], adversary_bound + 1)
@@ -411,15 +413,18 @@ class Log(Findings):
             self.counts["paused " + pause_reason.split(":")[0]] += 1
 
     def check_slots(self, records, round_index, consumes_slots, next_window_rounds):
-        """A filtered row counts too, because it influences the filter."""
+        """A filtered row counts too, because it influences the filter. An unsampled slot gives no row."""
+        open_slots = {record[0]: self.slots.list_open_slots(record[0], round_index) for record in records}
+        unsampled_indexes = {index for index, slots in open_slots.items() if slots and not any(slots)}
         row_counts = Counter(
             agent_index
             for agent_index, _, base_version, _, code in records
-            if code in (APPLIED, SUPERSEDED)
+            if code == APPLIED
+            or (code == SUPERSEDED and agent_index not in unsampled_indexes)
             or (code == FILTERED and not self.may_be_quarantined(agent_index, base_version))
         )
         for agent_index, row_count in row_counts.items():
-            is_allowed = row_count == 1 and self.slots.has_open_slot(agent_index, round_index)
+            is_allowed = row_count == 1 and any(open_slots[agent_index])
             self.check_promise("one_row_per_window", is_allowed, self.names[agent_index], round_index)
         if row_counts or consumes_slots:
             self.slots.first_open_round = round_index + 1

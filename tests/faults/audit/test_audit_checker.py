@@ -11,12 +11,14 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fleetgrad.coordinator.entries import Round, decode_entry, encode_entry
+from fleetgrad.coordinator import classification
+from fleetgrad.coordinator.entries import OperatorPause, Round, decode_entry, encode_entry
 from fleetgrad.coordinator.manifest import decode_manifest, encode_manifest
 from fleetgrad.coordinator.rollout import create_rollout, may_device_act
 from fleetgrad.coordinator.slots import SlotAssigner
 from fleetgrad.protocol.envelope import compute_agent_id
 from fleetgrad.protocol.messages import OutcomeCode, RefusalReason
+from tests.coordinator import harness
 from tests.faults.audit.checker import audit_history
 from tests.faults.audit.log import Log
 from tests.faults.audit.permissions import compute_rollout_rank
@@ -112,6 +114,25 @@ def test_gateway_that_ignores_slots_is_found(monkeypatch):
     events, log = record_history(5)  # its windows have two rounds
     report = audit_history(SERVER_PRIVATE_KEY, events, [log])
     assert list(report["violation_counts"]) == ["one_row_per_window"]
+
+
+@pytest.mark.parametrize("ignores_sample", [False, True])
+def test_row_in_an_unsampled_slot_is_found(monkeypatch, ignores_sample):
+    """Every device submits in every round, also while an operator's pause keeps the slots open."""
+    settings = {"target_round_size": 1, "max_adversary_fraction": 0, "max_window_rounds": 3}
+    coordinator = harness.Coordinator(120, log_format=2, min_active_agents=120, **settings)
+    for round_index in range(12):
+        if ignores_sample and round_index:
+            monkeypatch.setattr(classification, "has_sampled_slots", lambda _, __, indexes: indexes >= 0)
+        if round_index in (6, 9):
+            coordinator.commit(OperatorPause("maintenance" if round_index == 6 else ""))
+        for client in coordinator.clients:
+            client.submit(client.create_submission())
+        assert coordinator.close_round().sampling_rate < 0.5
+    log = coordinator.archive.read_entries(1, coordinator.state.head_index)
+    report = audit_history(harness.SERVER_PRIVATE_KEY, [], [log], is_partial_history=True)
+    assert report["version"] >= 6
+    assert list(report["violation_counts"]) == ["one_row_per_window"] * ignores_sample
 
 
 @pytest.mark.parametrize(

@@ -52,6 +52,17 @@ def test_older_firmware_counts_until_it_has_a_later_version(viewer, cluster):
     viewer.expect_states("Not deployed")
 
 
+def test_rollback_is_pending_until_each_device_has_acknowledged_it(viewer, cluster):
+    for index in range(2):
+        cluster.fetch_policy(index, DeviceActivity.LATEST_VERSION)
+    cluster.commit_commands("rollback")
+    for index in range(2):
+        assert f"rolled-back version: {2 - index}." in show_counts(viewer, cluster)[0]
+        viewer.expect_states("Rollback pending")
+        cluster.acknowledge_stop(index)
+    assert "rolled-back" not in show_counts(viewer, cluster)[0]
+
+
 def test_silent_device_counts_until_its_lease_expires(viewer, cluster):
     cluster.fetch_policy(activity=DeviceActivity.LATEST_VERSION)
     cluster.commit_commands("stop")

@@ -172,6 +172,50 @@ def test_wall_clocks_neither_shorten_nor_prolong_a_lease(cluster, monkeypatch, o
     assert cluster.count_devices() == (0, 0)
 
 
+@pytest.mark.parametrize("offset_hours", [-10_000, -100, -2, 10_000])
+@pytest.mark.parametrize("wrong_index", [0, 1], ids=["serving", "counting"])
+@pytest.mark.parametrize("is_crash", [False, True])
+@pytest.mark.parametrize("is_corrected", [False, True])
+def test_wrong_clock_of_one_replica_neither_shortens_nor_prolongs_a_lease(
+    cluster, monkeypatch, offset_hours, wrong_index, is_crash, is_corrected
+):
+    """That replica also leads, so the entries have its time."""
+    wrong_replica, coordinator = (cluster.serving, cluster.counting)[wrong_index], cluster.coordinator
+    coordinator.now, offset_seconds, running_replicas = (
+        time.time() + 3600 * offset_hours,
+        3600 * offset_hours,
+        [],
+    )
+
+    def bind_clock(replica, method):
+        def call_method(*arguments, **options):
+            running_replicas.append(replica)
+            try:
+                return method(*arguments, **options)
+            finally:
+                running_replicas.pop()
+
+        return call_method
+
+    def read_time():
+        return coordinator.now - offset_seconds * (running_replicas[-1:] != [wrong_replica])
+
+    monkeypatch.setattr(time, "time", read_time)
+    for replica in (cluster.serving, cluster.counting):
+        for name in ("update_table", "copy_page", "read_page", "restart_processes", "run_query"):
+            setattr(replica, name, bind_clock(replica, getattr(replica, name)))
+    cluster.set_rollout(1.0)
+    cluster.fetch_policy()
+    if is_crash:
+        cluster.serving.restart_processes()
+    cluster.commit_commands("rollback", "stop")
+    expected_counts = (3, 3) if is_crash else (1, 1)
+    assert cluster.count_devices() == expected_counts
+    if is_corrected:
+        coordinator.now, offset_seconds = coordinator.now - offset_seconds, 0
+    assert cluster.list_counts_around_expiry() == [expected_counts, (0, 0)]
+
+
 def test_shutdowns_lose_no_grant_and_add_no_device(cluster):
     cluster.set_rollout(1.0)
     for index in range(2):
