@@ -10,6 +10,7 @@ import tempfile
 import time
 from contextlib import ExitStack, suppress
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -28,6 +29,8 @@ from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.replica import ReplicaPhase
 from fleetgrad.config.scenario import JobConfig
 from fleetgrad.config.weights_file import convert_to_tensors
+from fleetgrad.coordinator.entries import Round, decode_entry
+from fleetgrad.coordinator.manifest import decode_manifest
 from fleetgrad.deployment import membership
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.envs.factory import create_task
@@ -335,6 +338,27 @@ def test_stop_is_reported_with_a_full_disk(fleet, enrol_device):
     assert result.lines == [{"may_act": False, "lease_seconds": 0}]
 
 
+def submit_until_judged(admin, device, scale):
+    """Return the first outcome from a round in which the filter ran. On a busy machine, some rounds pause."""
+    agent_index = next(d.agent_index for d in admin.iterate_devices({}) if d.name == device.identity.name)
+    for _ in range(10):
+        command = device.create_command("submit", *device.write_gradient(scale)[1])
+        line = json.loads(subprocess.run(command, capture_output=True).stdout)
+        if line["outcome"] != "SUPERSEDED":
+            break
+        [body] = wait_until(partial(list_deciding_rounds, admin, agent_index, line["sequence"]))
+        if body.step or (body.row_count >= 4 and "exceeded timeout_seconds" not in body.pause_reason):
+            break
+    return line["outcome"]
+
+
+def list_deciding_rounds(admin, agent_index, sequence):
+    rounds = (
+        entry.body for entry in map(decode_entry, admin.read_entries()) if isinstance(entry.body, Round)
+    )
+    return [b for b in rounds if (agent_index, sequence) in (r[:2] for r in decode_manifest(b.manifest))]
+
+
 def test_filter_takes_the_gradients_among_those_of_python_agents_and_refuses_a_large_scale(
     sanitized_directory, tmp_path
 ):
@@ -354,8 +378,7 @@ def test_filter_takes_the_gradients_among_those_of_python_agents_and_refuses_a_l
         device = Device(sanitized_directory / "fleetgrad-client", tmp_path, fleet.enrol_identity("c"))
         outcomes = {1: [], 30: [], 0.03: []}
         for scale in (1, 30, 0.03, 1):
-            command = device.create_command("submit", *device.write_gradient(scale)[1])
-            outcomes[scale].append(json.loads(subprocess.run(command, capture_output=True).stdout)["outcome"])
+            outcomes[scale].append(submit_until_judged(fleet.client, device, scale))
     assert outcomes == {1: ["APPLIED"] * 2, 30: ["FILTERED"], 0.03: ["APPLIED"]}
 
 
