@@ -88,3 +88,8 @@ def test_outlier_does_not_prolong_a_trial(policy_return, outlier, max_count):
     returns[44] = outlier
     for seed in range(8):
         assert run_check(returns, seed=seed)[40:].count(int(policy_return < -40)) <= max_count
+
+
+@expect_failure("listed-36 (0.8.0): periodic pairs give the fallback one episode in 47")
+def test_stationary_returns_start_no_trial():
+    assert all(run_check(np.random.default_rng(0).normal((-2, -1), 1, (2000, 2))))
