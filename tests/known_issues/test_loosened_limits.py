@@ -7,7 +7,7 @@ from tests.agent import test_home_controller
 from tests.agent.returns import create_returns, run_check
 from tests.envs import test_buildings
 from tests.estimation import test_pathwise
-from tests.learning import test_defence, test_linearization, test_trusted_steps
+from tests.learning import test_defence, test_hostile_majority, test_linearization, test_trusted_steps
 from tests.learning.harness import Fleet, GroupedTask
 
 pytestmark = pytest.mark.slow
@@ -76,6 +76,13 @@ def test_takeover_is_rolled_back():
     assert result.pause_reason.startswith("simulator_fall")
     assert result.rollback_version >= 20
     assert fleet.evaluate_gain() > 0.75
+
+
+@expect_failure("listed-35 (0.8.0): on seed 11, devices act on a policy that keeps 0.14 of the gain")
+def test_devices_refuse_the_policy_of_a_takeover_on_seeds_that_were_not_tuned_on():
+    check_takeover = test_hostile_majority.test_takeover_raises_a_lasting_alert_and_devices_refuse_its_policy
+    for seed in (11, 8, 9, 10, 12, 13, 14, 15):
+        check_takeover(GroupedTask(), max_round_count=20, min_gain=0.75, seed=seed)
 
 
 @expect_failure("review-18 (0.8.0): an outlier in a pair costs up to three episodes")

@@ -35,4 +35,5 @@ A `preexec_fn` was rejected: it needs a full `fork` of a large process with thre
 | ID | Observation | Cause | Why it has no test |
 |---|---|---|---|
 | observed-3 | With bulk writers on two replicas, a round took 4.2 s | By the code, each enrolment took the index that the other yielded to the round. One that has a contender now waits for an overdue round for up to 3 s, which `test_enrolment_that_has_a_contender_leaves_an_overdue_round_its_full_priority` shows. The live case was not repeated | The duration depends on the hardware |
-| observed-5 | If the last object of a moved repository is damaged, `--fork` on that old URL omits the intact successor, with a warning. Restore from the new URL instead | The old repository's last object holds the new URL | A test is possible, but none was written |
+
+observed-5 [is fixed](../restores/observed-5-fork-omits-the-successor.md).

@@ -14,3 +14,5 @@ the monitoring network in clear text.
 - A device whose every packet passes an attacker with the old key sees exactly what it saw before the replacement. Only an expiry ends that. It needs a trusted clock on each device,
   and regular signatures by the offline root, without which the whole fleet would stop.
 - A device that has lost its state has only its provisioning file, and so equals a new device. Provisioning it again gives it the current key.
+
+Both cases are expected failures in tests/known_issues/test_leaked_server_key.py.

@@ -20,3 +20,5 @@ That costs one read of one record for each of the last two segments. `test_membe
 
 **Still open.** The poll misses a copy that has that record, and a segment that is replaced before its first poll. The lost records were then seen only by etcd. A watch on the directory would shorten the interval,
 but the acknowledgement does not wait for the supervisor, so no observer outside etcd can close it. Both need a second program that writes etcd's files while it runs. That is a Byzantine disk, and the brief's replicas fail by crashing.
+
+What remains has an expected failure in tests/known_issues/test_restores.py.

@@ -41,8 +41,8 @@ The log is initialized only in a database that was never written, so a rejoin in
 non-voter that the next rejoin evicts. A late change of a peer URL cannot be made conditional in this way, since repeating it has an effect. It changes no vote, but
 can give a running member a wrong URL until its replica restarts. That needs a replica to be reinstated or moved during the pause, and was not reproduced.
 
-**Release 0.6.0** makes no decisions. Its removal of its own old voter is still covered by [serving-1](serving-1-delayed-removal.md). Its paused eviction is
-covered only by the check of the voter count, which therefore stays.
+**Release 0.6.0** makes no decisions. Its removal of its own old voter is still covered by [serving-1](serving-1-delayed-removal.md). Its paused eviction was
+covered only by the check of the voter count, which [0.8.0 removed](../../decisions/membership.md#tests) with the support for such peers.
 
 **Test.** `tests/cluster/test_member_removal.py`. Without the fix, the former expected failure left three voters, generated schedules of pauses, kills and late
 requests removed a confirmed voter at seed 28, and five real replicas lost the member of a replica that was ready.

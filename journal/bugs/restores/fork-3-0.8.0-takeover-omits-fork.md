@@ -9,3 +9,5 @@ Found by a model, before that release. The old repository returned after a fork,
 **Cost.** One more option.
 
 **Test.** `test_repaired_repository_names_the_cluster_that_was_restored_without_it` in tests/deployment/restore/test_from_backup.py.
+
+The unknown fork has an expected failure in tests/known_issues/test_restores.py.

@@ -9,3 +9,5 @@ Found by a model, before that release. Two machines with unset clocks both start
 **Cost.** None.
 
 **Test.** `test_forks_on_two_machines_with_an_early_clock_get_distinct_versions` in tests/deployment/restore/test_from_backup.py.
+
+What remains has an expected failure in tests/known_issues/test_restores.py.

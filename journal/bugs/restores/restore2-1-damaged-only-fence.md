@@ -11,3 +11,5 @@ Found by a model developer, from the code. With log object 0 truncated, `--fork 
 **Limit.** A repository that 0.8.0 created has no copy. Any other damaged object still ends the log there, unless a snapshot follows it.
 
 **Test.** `test_repository_whose_only_fence_is_damaged_has_every_confirmed_change` in tests/deployment/restore/test_from_repository.py. Two tests that damage every object now remove the copy first.
+
+What remains has an expected failure in tests/known_issues/test_restores.py.
