@@ -13,7 +13,7 @@ A model reviewer listed 20. The rule was to keep the stronger statement. Where t
 | 8 | The byte budget | recorded-18a and listed-16 |
 | 9 | "Each device checks a policy before acting" | False for a device without a model, which has nothing to check it with. The README now says which devices do |
 | 10 | The control group trains | True for building controllers. An `Actor` has no episode of the policy there. rollout.md says both |
-| 11 | Who may change the membership | The role may remove a replica, and the command needs the cluster directory. operations.md says both |
+| 11 | Who may change the membership | The role may remove a replica, and only `add` needs the cluster directory. I first trusted membership.md, and a tester showed that it was wrong |
 | 12 | Snapshots and leases | lease-5 and clients-2 |
 | 13 | Lower key generations | recorded-15. keys.md has the condition |
 | 14 | A fifth could raise the overruling alert | attack-7 and calibration-2, with their own records |

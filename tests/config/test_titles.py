@@ -1,5 +1,6 @@
 """A title or footer never changes a value. It can only refuse a file whose zone or unit it puts in doubt."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -34,7 +35,7 @@ def assert_text_has_no_effect(files, title, footer):
         return "\n".join([*title, table, *footer])
 
     tariff = TARIFF.format(0.1, 0.4)
-    if "mwh" in surround("").lower():
+    if re.search("(?i)mwh|megawatt", surround("")):
         with pytest.raises(InputError, match=r"MWh.*set price_unit"):
             files.read_prices(surround(tariff))
         tariff = tariff.replace("price", "price (EUR/kWh)")
@@ -67,7 +68,9 @@ def test_generated_titles_and_footers_have_no_effect(tmp_path, title, footer):
     assert_text_has_no_effect(InputFiles(tmp_path), title, footer)
 
 
-@pytest.mark.parametrize("template", ["Prices in $/MWh\n{}", "{}\nAll prices in EUR per mwh"])
+@pytest.mark.parametrize(
+    "template", ["Prices in $/MWh\n{}", "Prices in $ per megawatt-hour\n{}", "{}\nAll prices in EUR per mwh"]
+)
 @pytest.mark.parametrize("header", ["price", "price (EUR)"])
 def test_low_prices_beside_a_text_with_mwh_need_their_unit(tmp_path, template, header):
     """skew-4."""
@@ -90,6 +93,8 @@ def join_meter_tables(titles, header="value"):
         ("Unit,kWh", "Unit,kWh", "Unit,kW"),
         ("Readings of meter 17 (kWh)", "Readings of meter 204 (MWh)"),
         ("Name,Smith\nUOM: Wh", "Name,Jones\nUOM: KWH"),
+        ("Readings for Smith in kWh", "Readings for Jones in Wh"),
+        ("Export", "Unit,kWh", "Unit,Wh"),
     ],
 )
 def test_joined_meter_tables_whose_titles_have_different_units_are_refused(tmp_path, titles):
@@ -101,7 +106,13 @@ def test_joined_meter_tables_whose_titles_have_different_units_are_refused(tmp_p
 
 
 @pytest.mark.parametrize(
-    "titles", [("Unit,kWh", "Unit,KWH"), ("Unit,kWh\nPeak,3 kW", "Unit,kWh\nTotal,3 MWh")]
+    "titles",
+    [
+        ("Unit,kWh", "Unit,KWH"),
+        ("Name,W Smith", "Name,MJ Smith"),
+        ("Unit,kWh", "Unit,kWh\nRate in $/MWh"),
+        ("Unit,kWh\nPeak,3 kW", "Unit,kWh\nTotal,3 MWh"),
+    ],
 )
 def test_joined_meter_tables_with_one_unit_get_the_option(tmp_path, titles):
     readings = InputFiles(tmp_path).read_meters(join_meter_tables(titles), unit="kWh")

@@ -209,3 +209,38 @@ def test_called_devices_that_left_without_readings_invent_no_shed(
     effect = create_report(readings, experiment, UTC, *calendar, (), labels).metrics["event_kw"]
     assert effect.is_reliable == (departed_count == 4)
     assert effect.difference.high > 0.05
+
+
+def report_stopped_feeder(calendar, fractions, is_stopped, stop_hour, hot_hours):
+    """An acting device sheds 1 kW in the `hot_hours`, which map to their loads. The stop lasts 3 hours."""
+    rng, starts = np.random.default_rng(0), STARTS[:96]
+    names, is_acting = [f"d{i}" for i in range(len(fractions))], rng.random(len(fractions)) < fractions
+    history = {
+        n: [Change(0, bool(a), f)] for n, a, f in zip(names, is_acting, fractions.tolist(), strict=True)
+    }
+    for index in np.flatnonzero(is_stopped):
+        changes = history[names[index]]
+        changes += [
+            Change(starts[stop_hour - 1], False, 0),
+            changes[0]._replace(unix_time=starts[stop_hour + 2]),
+        ]
+    energies = rng.normal(2, 0.02, (len(names), 96)).astype(np.float32)
+    for hour, power in hot_hours.items():
+        energies[:, hour] += power - (is_acting & ~(is_stopped & (hour == stop_hour)))
+    experiment = find_experiment(history, names, starts[0], STARTS[96])
+    return create_report(MeterReadings(names, starts, 3600, energies), experiment, UTC, *calendar).metrics
+
+
+def test_stopped_devices_count_with_their_weight_in_the_estimate(tmp_path):
+    """savings-4: they are 1% of the acting meters, but stand for 9% of the fleet."""
+    indexes, calendar = np.arange(5000), create_calendar(tmp_path, "notes", [""])
+    metrics = report_stopped_feeder(calendar, np.where(indexes < 450, 0.05, 0.5), indexes < 450, 16, {16: 2})
+    assert (metrics["event_kw"].is_reliable, metrics["energy_kwh"].is_reliable) == (False, True)
+
+
+def test_stop_in_the_peak_of_only_the_acting_group_makes_the_peak_unreliable():
+    """savings-4: the control group's peak is on the day before the stop."""
+    metrics = report_stopped_feeder(
+        (None, None), np.full(5000, 0.05), np.arange(5000) < 490, 40, {16: 2, 40: 1.98}
+    )
+    assert (metrics["fleet_peak_kw"].is_reliable, metrics["energy_kwh"].is_reliable) == (False, True)

@@ -113,6 +113,22 @@ def test_only_an_account_with_several_services_has_a_meter_for_each(read_text, i
     assert readings.energy_kwh.tolist() == [[1], [2], [3]]
 
 
+@pytest.mark.parametrize("services", [("1", "2"), ('"1, house"',) * 2, ("a;b",) * 2])
+def test_services_that_follow_each_other_are_one_meter(read_text, services):
+    exports = [
+        GREEN_BUTTON_TITLE.format("01").replace("Service 1", service)
+        + f"Electric usage,7/2/26,{times},1,0,$0\n"
+        for service, times in zip(services, ("16:00,16:29", "16:30,16:59"), strict=True)
+    ]
+    readings = read_text("".join(exports))
+    assert (readings.names, readings.energy_kwh.tolist()) == (["01"], [[1, 1]])
+
+
+def test_repeated_export_of_a_service_with_a_comma_is_one_meter(read_text):
+    title = GREEN_BUTTON_TITLE.format("01").replace("Service 1", '"1, house"')
+    assert read_text(f"{title}Electric usage,7/2/26,16:00,16:29,1,0,$0\n" * 2).names == ["01"]
+
+
 UTILITY_EXPORTS = {
     "green_button": GREEN_BUTTON_TITLE.format("01")
     + "Electric usage,7/2/26,16:00,16:29,0.75,0.25,$0.10\n"

@@ -4,8 +4,10 @@ Recorded as limits of [units-without-titles](../../decisions/units-without-title
 
 **Cause.** Text outside the table had no effect at all, even where the table stated no unit.
 
-**Fix.** Units now follow the rule for zones: such text supplies nothing, but it can refuse a guess. A tariff with no energy unit is refused if the text names MWh. Meter tables with no unit are refused if a later title repeats a line of the first with another unit.
-Refusing any two different units in that text was rejected: "Peak,3 kW" is ordinary, and no option would settle it.
+**Fix.** Units now follow the rule for zones: such text supplies nothing, but it can refuse a guess. A tariff with no energy unit is refused if the text names MWh. Meter tables with no unit are refused if a later title states another unit than the first. A quantity such as "Peak,3 kW" states none.
+The first version compared lines that differed only in a unit. A model tester passed it with two customers' names, and had it refuse "W Smith" and "MJ Smith".
+
+**Limit.** Prices below 2 under "Prices in cents/kWh" are still read in the currency. Real tariffs in cents are above that.
 
 **Cost.** A tariff per kWh without a unit, whose title mentions MWh for another reason, needs `price_unit`.
 

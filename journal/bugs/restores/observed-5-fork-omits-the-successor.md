@@ -7,3 +7,5 @@ Found by a model tester. The takeover advised `--fork`, which exited with 0 and 
 **Fix.** The closure also writes the encrypted object `successor`. A takeover or fork that meets damage is refused, with the successor's URL, if that one is readable and has more of the log.
 
 **Test.** `test_repository_with_a_damaged_closure_names_its_successor` in tests/deployment/restore/test_moves.py.
+
+A tester of the fix removed the closure together with its witness, and the takeover succeeded. A log that ends in a repository with a `successor` now counts as damaged, and `repository verify` reads that object.

@@ -101,7 +101,7 @@ def verify_repository(
 
     repository, skip_index = open_repository(open_store(url), read_recovery_key(recovery_key_path)), 0
     is_restorable, successor_url = False, ""
-    repository.read_original_object(0)
+    repository.verify_copies()
     for head in repository.iterate_objects():
         skip_index = head.head_index if head.is_skip else skip_index
         for link in _iterate_links(head.entries):

@@ -50,6 +50,10 @@ _HEADER_FACTOR = re.compile(
     r"|\b(?:ten|hundred|thousand|million)(?:th)?s\b"
 )
 _SCALE = rf"x?{_FACTOR}|[kmx]|kilo|milli|mega|(ten|hundred|thousand|million)(th)?s?"
+_STATED_UNIT = re.compile(
+    r"(?<![/\d])(?<![/\d] )(?<!per )\b([km]?wh|(?:(?<=unit.)|(?<=uom.)|(?<=(?:it|om): ))kw)\b"
+)
+"""In a title: an energy unit that is no quantity and no denominator, or `kW` after the label of a unit."""
 UNIT_SUFFIX = (
     rf"(_({_UNIT_WORD}|\d+min|in|active|consumption|import|interval|surplus|export|generation))*"
     rf"(\(\)|(_(?!credit|cost|charge)[^\W_]+)?_(per_\w+|({_ENERGY})(_(?!credit|cost|charge)\w+)?))?"
@@ -168,23 +172,15 @@ def _parse_hours(word: str) -> float | None:
 
 
 def _refuse_different_title_units(table: Table) -> None:
-    """One option cannot be right if a later table repeats a line of the first title with another unit."""
-
-    def find_units(text: str) -> dict[tuple[str, ...], set[str]]:
-        units_by_line = dict[tuple[str, ...], set[str]]()
-        for line in text.lower().splitlines():
-            words = re.findall(r"[^\W\d_]+", line)
-            if units := {word for word in words if re.fullmatch(_ENERGY, word)}:
-                units_by_line.setdefault(tuple(w for w in words if w not in units), set()).update(units)
-        return units_by_line
-
-    first_units = find_units(table.title)
-    for words, units in find_units(table.footer).items():
-        if other_units := units - first_units.get(words, units):
-            raise InputError(
-                f"{table.path}: the titles of the joined tables name different units, "
-                f"{min(first_units[words])} and {min(other_units)}; join only files with equal units"
-            )
+    """One option cannot be right if the texts between the tables state other units than the first title."""
+    first_units, later_units = (
+        set(_STATED_UNIT.findall(text.lower())) for text in (table.title, table.footer)
+    )
+    if len(units := first_units | later_units) > 1 and not later_units <= first_units:
+        raise InputError(
+            f"{table.path}: the titles of the joined tables name different units, {sorted(units)}; "
+            "join only files with equal units, or state the unit in the header"
+        )
 
 
 def read_unit_factors(
@@ -209,7 +205,7 @@ def read_unit_factors(
                 unit.add_words(_split_words(text))
     is_mixed = len({math.prod(unit.factors.values()) for unit in units.values() if unit.factors}) > 1
     has_one_text = len({str(texts).casefold() for texts in units if any(texts)}) <= 1
-    if interval_hours and not any("energy" in unit.factors for unit in units.values()):
+    if interval_hours and value and not any("energy" in unit.factors for unit in units.values()):
         _refuse_different_title_units(table)
     factors, is_assumed = {}, False
     for texts, unit in units.items():
@@ -217,7 +213,7 @@ def read_unit_factors(
         problem = "" if value and has_one_text else unit.problem
         if "energy" not in stated and (interval_hours or any("energy" in u.factors for u in units.values())):
             problem = problem or "no energy unit, such as kWh or MWh, is stated"
-        if "energy" not in stated and "mwh" in f"{table.title}{table.footer}".lower():
+        if "energy" not in stated and re.search("(?i)mwh|megawatt", table.title + table.footer):
             problem = problem or "a title or footer names MWh, but the table states no energy unit"
         if problem:
             advice = f"set {key} to a unit such as {example}"

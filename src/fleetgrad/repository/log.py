@@ -142,6 +142,12 @@ class Repository:
                     return msgspec.msgpack.decode(self.read_blob(_FIRST_FENCE_KEY), type=LogObject)
             raise
 
+    def verify_copies(self) -> None:
+        """Read the objects that repeat others, which a restore needs only after damage."""
+        self.read_original_object(0)
+        for key in filter(self.store.has_object, (_FIRST_FENCE_KEY, _PREDECESSOR_KEY, _SUCCESSOR_KEY)):
+            self.read_blob(key)
+
     def compute_blob_name(self, data: bytes) -> str:
         return keys.hash_content(data, self._data_key)
 
@@ -170,6 +176,9 @@ class Repository:
     def write_successor(self, link: RepositoryLink) -> None:
         """Repeat the link of the entry that closed this repository, in case its object gets damaged."""
         self.create_blob(_SUCCESSOR_KEY, msgspec.msgpack.encode(link))
+
+    def has_successor(self) -> bool:
+        return self.store.has_object(_SUCCESSOR_KEY)
 
     def read_successor(self) -> RepositoryLink | None:
         return self._read_link(_SUCCESSOR_KEY)

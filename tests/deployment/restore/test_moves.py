@@ -363,3 +363,21 @@ def test_repository_with_a_damaged_closure_names_its_successor(cluster, source, 
     with hide_directories(cluster.root / "new"):
         assert "every change after" in cluster.restore_source(source, "--fork")["warning"]
     assert list(cluster.read_state()[0]) == ["a"]
+
+
+def test_repository_that_lost_its_closure_and_witness_names_its_successor(cluster):
+    old_url = cluster.repository_url
+    cluster.move_repository("new")
+    for name in ("log", "witness"):
+        max(read_files(Path(old_url, name))).unlink()
+    with pytest.raises(InputError, match=f"moved to repository={cluster.root / 'new'}, which is readable"):
+        cluster.restore_source(old_url, "--take-over")
+
+
+@pytest.mark.parametrize("key", ["first-fence", "successor"])
+def test_verification_names_a_damaged_copy(cluster, key):
+    old_url = cluster.repository_url
+    cluster.move_repository("new")
+    Path(old_url, key).write_bytes(b"damaged")
+    with pytest.raises(RepositoryError, match=f"object {key} of .* is damaged"):
+        cluster.verify_repository(old_url)

@@ -12,7 +12,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.repository.errors import DamagedRepositoryError, RepositoryError
 from fleetgrad.repository.forks import ForkRecord, read_fork_records
 from fleetgrad.repository.log import Repository, check_repository_id
-from fleetgrad.repository.objects import Deployment, LogObject
+from fleetgrad.repository.objects import Deployment, LogObject, format_key
 from fleetgrad.repository.stores import open_store
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.repository_download import download_log
@@ -51,6 +51,7 @@ class SourceLog:
         self._archive = archive
         self._keys = keys
         self._repositories: dict[str, Repository] = {}
+        self._closed_ids: set[str] = set()
         self.omission = ""
         """Why later changes could not be read."""
         self.deployment: Deployment | None = None
@@ -63,6 +64,8 @@ class SourceLog:
     def _download_repository(self, repository: Repository) -> LogObject:
         archive = self._archive
         self._repositories[repository.repository_id] = repository
+        if repository.has_successor():  # before the log is read, because a running cluster may close it
+            self._closed_ids.add(repository.repository_id)
         attach_history(archive, repository, *self._keys.list_keys(archive.entries.state))
         try:
             head = download_log(repository, archive)
@@ -93,6 +96,9 @@ class SourceLog:
         ):
             head = self._download_repository(repository := keys.open_repository(link, archive.state))
         assert repository is not None
+        if repository.repository_id in self._closed_ids:
+            key = format_key(head.sequence + 1)
+            raise DamagedRepositoryError(repository.url, key, "is missing, and with it the move of the log")
         self.repository = repository
         closure = find_required_closure(archive, head.head_index)
         if closure and closure.link.repository_id not in self._repositories:

@@ -1,6 +1,5 @@
 """Choosing the period and the devices of a comparison from each device's arm over time."""
 
-from collections import Counter
 from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field, replace
 from datetime import datetime, time, timedelta, tzinfo
@@ -59,14 +58,24 @@ class Experiment:
     def compute_unmetered_shares(self, names: Container[str] | None = None) -> tuple[float, ...]:
         """Return the share of `unmetered_names` in the (acting, control) devices of `names`, or of all."""
 
-        def count_arms(candidates: Iterable[str]) -> Counter[bool]:
-            selected = (name for name in candidates if names is None or name in names)
-            return Counter(bool(self.assigned_arms[name].may_act) for name in selected)
+        def sum_weights(candidates: Iterable[str]) -> list[float]:
+            arms = [self.assigned_arms[name] for name in candidates if names is None or name in names]
+            return [
+                sum(1 / arm.fraction for arm in arms if arm.may_act),
+                sum(1 / (1 - arm.fraction) for arm in arms if not arm.may_act),
+            ]
 
-        if not (counts := count_arms(self.unmetered_names)):
+        if not any(weights := sum_weights(self.unmetered_names)):
             return 0, 0
-        sizes = count_arms(self.assigned_arms)
-        return tuple(counts[may_act] / max(sizes[may_act], 1) for may_act in (True, False))
+        return tuple(
+            w / max(total, 1) for w, total in zip(weights, sum_weights(self.assigned_arms), strict=True)
+        )
+
+    @property
+    def meter_weights(self) -> FloatArray:
+        """The inverse probability of each meter's arm, with which it counts in its group."""
+        weights: FloatArray = 1 / np.where(self.is_acting, self.fractions, 1 - self.fractions)
+        return weights
 
     @cached_property
     def period_shares(self) -> FloatArray:

@@ -2,6 +2,7 @@
 
 from collections.abc import Container
 from dataclasses import dataclass
+from functools import partial
 from itertools import compress
 
 import numpy as np
@@ -114,6 +115,7 @@ class CompleteMeters:
         self.indexes = experiment.meter_indexes[self._is_complete]
         self.is_acting = experiment.is_acting[self._is_complete]
         self.fractions = experiment.fractions[self._is_complete]
+        self._weights = experiment.meter_weights[self._is_complete]
         for is_member in (experiment.is_acting, ~experiment.is_acting):
             rows = is_present[is_member & self._is_complete]
             if len(rows) < MIN_ARM_METER_COUNT or rows.sum(axis=0).min() < MIN_ARM_METER_COUNT // 2:
@@ -179,8 +181,8 @@ class CompleteMeters:
     def describe_dilution(self, shares: FloatArray, outcomes: FloatArray) -> str:
         """Return why the assigned groups do not show the policy's effect on a metric, or an empty string."""
         for name, is_member in (("acting", self.is_acting), ("control", ~self.is_acting)):
-            is_measured = is_member & ~np.isnan(outcomes)
-            if (share := shares[is_measured, 0].sum() / max(is_measured.sum(), 1)) > _MAX_DEPARTED_SHARE:
+            weights = self._weights * (is_member & ~np.isnan(outcomes))
+            if (share := shares[:, 0] @ weights / max(weights.sum(), 1)) > _MAX_DEPARTED_SHARE:
                 return f"the {name} group's devices were outside their arm for {share:.0%} of the time"
         return ""
 
@@ -192,10 +194,11 @@ class CompleteMeters:
             shares, values = all_shares[is_member], outcomes[is_member]
             if not (shares.any() and values.any()):
                 return 0.0, 0.0
-            mean_size = np.abs(values).mean()
+            compute_mean = partial(np.average, weights=self._weights[is_member])
+            mean_size = compute_mean(np.abs(values))
             sizes = np.maximum(np.abs(values), mean_size)  # exports make a net value small, not the effect
-            max_effects = np.maximum(_MAX_RELATIVE_EFFECT * sizes, values - values.mean())
-            return float(np.mean(shares * sizes) / mean_size), float(np.mean(shares * max_effects))
+            max_effects = np.maximum(_MAX_RELATIVE_EFFECT * sizes, values - compute_mean(values))
+            return float(compute_mean(shares * sizes) / mean_size), float(compute_mean(shares * max_effects))
 
         (departed_shares, stopped_shares), groups = metric_shares.T, (self.is_acting, ~self.is_acting)
         return Crossover(

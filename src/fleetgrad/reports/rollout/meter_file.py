@@ -5,7 +5,6 @@ cell readers see only the first row of each code, so no Python call is made and 
 """
 
 import re
-from collections import Counter
 from contextlib import suppress
 from dataclasses import replace
 from functools import reduce
@@ -49,6 +48,7 @@ _MAX_ERROR_CODE_FRACTION = 0.1
 """Of the rows. More frequent values may be measurements."""
 _ACCOUNT_LABEL = "(?i:Account Number)"
 """A Green Button file names its meter in a title row with this label."""
+_SERVICE_LABELS = ("Service", "SERVICE", "service")
 _SERVICE_SEPARATOR = "\x1f"
 """Between an account and the value of the `Service` row that follows it."""
 
@@ -173,13 +173,14 @@ class _MeterFile:
         self.roles["meter"] = "meter"
         is_label = _match_rows(pl.nth(0) != "Electric usage", pl.nth(0), _ACCOUNT_LABEL)
         accounts = pl.when(is_label).then(pl.nth(1)).str.extract(r"([\w-]+)")
-        is_service = pl.nth(0).is_in(["Service", "SERVICE", "service"])
+        is_service = pl.nth(0).is_in(_SERVICE_LABELS)
         services = pl.when(is_service).then(pl.nth(1)).str.strip_chars()
         meters = accounts.fill_null(
             accounts.forward_fill().fill_null(titles[-1]) + _SERVICE_SEPARATOR + services
         )
-        first_services = re.findall(r'(?im)^"?Service"?[,;\t|]"?([^",;\t|\r\n]+)', self._header.title)
-        first_meter = _SERVICE_SEPARATOR.join([titles[-1], *map(str.strip, first_services[-1:])])
+        title_rows = (list(row.values()) for row in self._header.title_rows.values())
+        first_services = [cells[1] for cells in title_rows if cells[0] in _SERVICE_LABELS]
+        first_meter = _SERVICE_SEPARATOR.join([titles[-1], *first_services[-1:]])
         return rows.with_columns(meter=meters.forward_fill().fill_null(first_meter))
 
     def _add_codes(self, rows: pl.LazyFrame, unread_names: list[str], has_commas: bool) -> pl.LazyFrame:
@@ -351,14 +352,23 @@ def _add_exports(net_kwh: FloatArray, export_kwh: FloatArray) -> dict[int, tuple
     }
 
 
-def _name_services(texts: list[str]) -> list[str]:
-    """Return `account/service` for an account with several services, and otherwise only the account."""
+def _name_services(file: _MeterFile, texts: list[str], interval_indexes: IntArray) -> list[str]:
+    """Return `account/service` for an account with simultaneous services, and otherwise only the account."""
     parts = [text.partition(_SERVICE_SEPARATOR)[::2] for text in texts]
-    service_counts = Counter(account for account, service in set(parts) if service)
-    return [
-        f"{account}/{service}" if service and service_counts[account] > 1 else account
-        for account, service in parts
-    ]
+    accounts = [account for account, _ in parts]
+    if len(set(accounts)) == len(set(parts)):
+        return accounts
+    indexes = {"text": file.expand_values("#meter", np.arange(len(texts)))}
+    indexes["interval"] = file.expand_values("#time", interval_indexes)
+    limits = {"first": pl.min("interval"), "last": pl.max("interval")}
+    spans = pl.concat(batch.with_columns(**indexes).group_by("text").agg(**limits) for batch in file.batches)
+    spans = spans.group_by("text").agg(pl.min("first"), pl.max("last")).sort("first")
+    last_intervals, split_accounts = dict[str, int](), set[str]()
+    for index, first, last in spans.iter_rows():
+        if first <= last_intervals.get(account := accounts[index], -1):
+            split_accounts.add(account)
+        last_intervals[account] = last
+    return [f"{a}/{service}" if service and a in split_accounts else a for a, service in parts]
 
 
 def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> MeterReadings:
@@ -373,7 +383,9 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
     # A leading apostrophe keeps a spreadsheet from rounding a long ID.
     if "" in (texts := [text.removeprefix("'") for text in meters.columns[file.roles["meter"]]]):
         raise meters.create_error(texts.index(""), file.roles["meter"], "expected the meter in every row")
-    names, meter_indexes = np.unique(np.array(_name_services(texts), object), return_inverse=True)
+    names, meter_indexes = np.unique(
+        np.array(_name_services(file, texts, interval_indexes), object), return_inverse=True
+    )
     if (size := len(names) * len(starts)) > MAX_READING_COUNT:
         raise InputError(f"{path}: {len(names)} meters by {len(starts)} intervals exceed {MAX_READING_COUNT}")
     energy, is_export = file.parse_net_energies(seconds)

@@ -119,8 +119,8 @@ def _estimate_effects(
     hours: IntArray,
     columns: dict[str, FloatArray],
     is_called: BoolArray | None,
-) -> dict[str, tuple[Effect, FloatArray, FloatArray]]:
-    """Return (effect, each meter's value or NaN, the intervals' weights) for `columns`, and for the peak."""
+) -> dict[str, tuple[Effect, FloatArray, list[FloatArray]]]:
+    """Return (effect, each meter's value or NaN, the intervals' weightings) for `columns` and the peak."""
     arms = ((meters.is_acting, meters.fractions), (~meters.is_acting, 1 - meters.fractions))
     arm_powers = [power.select_meters(is_member) for is_member, _ in arms]
     interval_means = [
@@ -146,9 +146,12 @@ def _estimate_effects(
         peak = arm_power.estimate_peak(profiles[is_member], hours, meter_weights)
         estimates.append([*sums.estimate_columns(), peak])
     all_margins = compute_permutation_margins(outcomes, covariates, meters.is_acting, meters.fractions)
+    peak_indexes = {int(values.argmax()) for values in (is_peak, *interval_means)}  # each group has its own
+    peak_weights = [(np.arange(len(hours)) == index).astype(np.float32) for index in peak_indexes]
+    all_weights = [*([column] for column in weights.T[:-1]), peak_weights]
     acting_share, effects = meters.is_acting.mean(), []
     for acting, control, margins, column, interval_weights in zip(
-        *estimates, all_margins.T, outcomes.T, weights.T, strict=True
+        *estimates, all_margins.T, outcomes.T, all_weights, strict=True
     ):
         difference = widen_estimate(subtract_estimates(acting, control), margins)
         # The arms' parts of a margin add up to it in quadrature.
@@ -200,11 +203,11 @@ def compare_arms(
     metrics, names_by_problem = {}, defaultdict(list)
     gap_problem = describe_unbalanced_gaps(readings, experiment)
     for name in (*metric_weights, "fleet_peak_kw"):
-        effect, outcomes, weights = effects[name]
+        effect, outcomes, weightings = effects[name]
         if name == "event_kw" and is_called is not None:
-            shares = meters.compute_metric_shares(intervals[weights > 0], is_called)
+            shares = meters.compute_metric_shares(intervals[weightings[0] > 0], is_called)
         else:
-            shares = meters.compute_metric_shares(intervals, weights)
+            shares = np.max([meters.compute_metric_shares(intervals, row) for row in weightings], axis=0)
         crossover = meters.measure_crossover(shares, outcomes)
         names = calls.called_names if calls and name == "event_kw" else None
         unmetered_shares = experiment.compute_unmetered_shares(names)

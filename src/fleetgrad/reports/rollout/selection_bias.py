@@ -46,8 +46,9 @@ def remove_unmatched_meters(readings: MeterReadings, experiment: Experiment) -> 
 
 def compute_compliance(experiment: Experiment) -> float:
     """Return the acting group's share of time in which it acted, less the control group's."""
-    shares, is_acting = experiment.departed_shares, experiment.is_acting
-    return max(float(1 - shares[is_acting].mean() - shares[~is_acting].mean()), _MIN_COMPLIANCE)
+    shares, weights, is_acting = experiment.departed_shares, experiment.meter_weights, experiment.is_acting
+    total = sum(np.average(shares[arm], weights=weights[arm]) for arm in (is_acting, ~is_acting))
+    return max(float(1 - total), _MIN_COMPLIANCE)
 
 
 def include_unmetered_departures(
