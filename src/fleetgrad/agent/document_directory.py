@@ -24,6 +24,11 @@ class DocumentDirectory:
         self._writer: threading.Thread | None = None
         self._unsaved_documents: dict[str, Document] = {}
 
+    def __reduce__(self) -> tuple[object, ...]:
+        """A copy has its own lock and writer."""
+        state = {name: value for name, value in vars(self).items() if name not in ("_lock", "_writer")}
+        return type(self), (self._directory,), state
+
     def read_document(self, name: str, decode: Callable[[Document], Value]) -> Value | None:
         try:
             if (document := FileStore(self._directory).read(name)) is not None:
