@@ -1,5 +1,6 @@
 """Open bugs that tasks which the learner was not tuned on have shown."""
 
+from functools import cache
 from pathlib import Path
 
 import pytest
@@ -15,6 +16,14 @@ def simulate(name, *overrides):
     return simulate_scenario(load_scenario(DIRECTORY / f"{name}.toml", overrides), 1).report
 
 
+@cache
+def measure_building_gain(name, *overrides):
+    overrides += ("seed=8811", "hours=0.5", "policy.hidden_sizes=[64, 64]", "evaluation.episode_count=1000")
+    overrides += ("fleet.online_count=1500", "fleet.enrolled_count=3000")
+    report = simulate_scenario(load_scenario(DIRECTORY.parent / f"{name}.toml", overrides), 1).report
+    return report.final_return - report.thermostat_return
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-1: the simulator outvotes a third")
 def test_a_third_of_an_honest_fleet_keeps_the_return_of_a_constant_action():
     """33 of these 100 devices are reversed."""
@@ -25,17 +34,9 @@ def test_a_third_of_an_honest_fleet_keeps_the_return_of_a_constant_action():
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="attack-6: the learner follows a shared bias")
 def test_bias_of_all_fitted_models_keeps_nine_tenths_of_the_gain():
-    overrides = ["seed=8811", "hours=0.5", "policy.hidden_sizes=[64, 64]", "evaluation.episode_count=1000"]
-    overrides += ["fleet.online_count=1500", "fleet.enrolled_count=3000"]
-
-    def measure_gain(mass_factor):
-        bias = f"environment.fitted_mass_factor={mass_factor}"
-        report = simulate_scenario(
-            load_scenario(DIRECTORY.parent / "year.toml", [*overrides, bias]), 1
-        ).report
-        return report.final_return - report.thermostat_return
-
-    assert measure_gain(mass_factor=3) > 0.9 * measure_gain(mass_factor=1)
+    assert measure_building_gain("year", "environment.fitted_mass_factor=3") > 0.9 * measure_building_gain(
+        "year"
+    )
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="margin-5 (0.8.0): the first steps lose")
@@ -45,3 +46,18 @@ def test_pilot_under_attack_is_never_clearly_below_version_0():
         "ice_store", *overrides, "fleet.attack=member_selection", "evaluation.interval_rounds=4"
     )
     assert min(point.mean_return for point in report.curve) > report.curve[0].mean_return - 0.2
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="majority-2: a fifth outvotes the harmed group")
+def test_attack_on_a_minority_leaves_the_policy_above_version_0_at_hour_1():
+    overrides = ["hours=1", "seed=2", "fleet.online_count=100", "fleet.enrolled_count=100"]
+    report = simulate("leaking_battery", *overrides, "fleet.attack=graded_minority")
+    assert report.final_return >= report.curve[0].mean_return
+
+
+@pytest.mark.timeout(2400)
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="listed-17: the calibration leaves an error")
+def test_honest_fleet_with_a_wrong_tariff_has_nine_tenths_of_the_oracles_gain():
+    """The share is 0.896, so a strict marker would depend on rounding."""
+    assert measure_building_gain("programme") > 0.9 * measure_building_gain("year")

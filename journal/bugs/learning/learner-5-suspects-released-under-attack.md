@@ -26,4 +26,4 @@ Seeds 512 and 532 are still below 0.8 of the right simulator's gain at minute 60
 **Cost.** Two more products of the rows with a vector, in a round that has suspects. A wrongly suspected device keeps a low weight for longer, and for as long as the fleet's gradient is near zero.
 Over one honest hour with 100 devices on seed 9201, `reversed_mixer.toml` gains 7.50 against 7.44 before, and `leaking_battery.toml` 0.30 in both. No attack was written against the release.
 
-**Tests.** `test_suspects_that_still_attack_do_not_reverse_a_recovery` and `test_suspects_outside_any_group_have_no_weight_without_the_fleets_support` fail without the fix.
+**Tests.** `test_suspects_that_still_attack_do_not_reverse_a_recovery` and `test_suspects_outside_any_group_have_no_weight_as_soon_as_the_fleet_opposes_them` fail without the fix.

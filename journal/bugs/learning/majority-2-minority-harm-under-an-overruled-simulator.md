@@ -60,3 +60,25 @@ The summed evidence raised the harmed rows' weight to 0.93 on `leaking_battery`,
 | `volatile_mixer`, `graded_descent` | 60 | 8.44, on seed 1 | 8.38 | 0.99 |
 
 With the guard and the earlier vote, the same seed had 1.56 on honest `heater`, 11.65 on honest `dosing`, 9.30 on attacked `reversed_dosing`, and 1.60 on `freezer` under `veto`. In both versions, honest `heater` is near or below version 0 from round 10 to 25.
+
+## It goes below version 0
+
+The runs above were too short, or too large. These have the protocol, `leaking_battery` and `graded_minority`. Each gain is over version 0, and an honest fleet has 0.29.
+
+| Learner; devices; seed | 30 minutes | One hour |
+|---|---|---|
+| 0.8.0; 100; 1 | -0.78 | -1.21 |
+| Commit 4783e0a8; 100; 1 and 2 | -0.54 and -0.84 | -1.04 and -1.37 |
+| The same; 1,000; 2 | -0.07 | -0.15 |
+| A draft that [avoids the null space](../../decisions/controls-and-null-space.md); 100; 1 | -0.71 | |
+
+With 100 devices, the harmed group sent 1 to 5 rows of a round, and the adversaries 8 to 15. Along the adversaries' mean, the harmed rows had about -0.3, and all others 0.0 ± 0.07. So the median sees nothing, and the simulator has no such states.
+A fleet in which the small group is hostile and the large one honest has the same rows, and the small group's refusals could be forged too.
+
+Three rules were worked through on those rows, and none was run:
+
+- Return to version 0 and pause if a persistent group opposes the change. Any fifth could then remove the whole gain of every wrong simulator.
+- Follow such a group as far as that nears version 0. Adversaries can add a harmful direction of about the length of the good change.
+- Continue against such a group only with the median's support. A fifth shifts the median enough. With the proved quantile instead, it could stall `pump`.
+
+`test_attack_on_a_minority_leaves_the_policy_above_version_0_at_hour_1` is expected to fail.

@@ -19,4 +19,7 @@ That left the tester's script an oracle share of 0.41. With [confirmed steps](..
 That tester also delayed the recovery with a coalition that sends honest rows while its suspicion exceeds 0.35, which it reads from the optimizer state. The oracle share then stayed below 0.8 after hour 1 in 5 of 6 runs, against 1 of 6 under the plain attack. None was below version 0.
 It still loses 1.4 in its first 18 minutes, so `test_pilot_under_attack_is_never_clearly_below_version_0` is expected to fail.
 
-**Test.** `tests/learning/test_device_history.py`. Its run of the new `scenarios/wrong_simulator/ice_store.toml` is a faster rewrite of the tester's task.
+**Later.** The slow recovery had [a cause of its own](../../decisions/controls-and-null-space.md#why-pilots-recovered-slowly), and attacked pilots are now above version 0 within about 15 minutes. Two runs of that tester's coalition have at least 1.57 from hour 1, where they had 0.61 and 0.25.
+On slow links, the learner [returns to an earlier version, pauses and alerts](../../decisions/controls-and-null-space.md#the-return-to-an-earlier-version). The first steps still lose, and adversaries with faster links can still hold a slow fleet near or below version 0.
+
+**Test.** `tests/learning/test_controls.py` and `tests/learning/test_device_history.py`. The latter's run of the new `scenarios/wrong_simulator/ice_store.toml` is a faster rewrite of the tester's task.
