@@ -82,7 +82,7 @@ Each pair committed the same number of versions. `charger` alerts in 76 of them,
 
 ## Costs and limits
 
-- The controls have twice the members' steps, but at least 16 members, and run after the round has closed. With 64 episodes of 500 steps, that is 21 times the members' steps. Their time was not measured alone: the runs above took 0.9 to 1.1 times as long as on 0.8.0, except `volatile_mixer` with 1.5, on shared cores.
+- The controls have up to twice the members' steps, and run after the round has closed. Above about 3,000 steps in a gradient, they have fewer episodes than an agent ([learner-8](../bugs/learning/learner-8-controls-exceed-the-step-timeout.md)). Their time was not measured alone: the runs above took 0.9 to 1.1 times as long as on 0.8.0, except `volatile_mixer` with 1.5, on shared cores.
 - Buildings have 4 episodes, and run no controls at a median lag of up to 4.
 - A right `van` with 64 episodes gains 0.26, where the false correction gave 0.28: the simulator's step still uses 4 episodes.
 - After a return, a slow fleet learns slowly: 0.6 to 1.4 of 2.0 after three hours.

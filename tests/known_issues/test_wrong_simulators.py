@@ -61,3 +61,12 @@ def test_attack_on_a_minority_leaves_the_policy_above_version_0_at_hour_1():
 def test_honest_fleet_with_a_wrong_tariff_has_nine_tenths_of_the_oracles_gain():
     """The share is 0.896, so a strict marker would depend on rounding."""
     assert measure_building_gain("programme") > 0.9 * measure_building_gain("year")
+
+
+@pytest.mark.timeout(900)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="margin-5 (0.8.0): a fifth hides the dissent")
+def test_attacked_fleet_on_slow_links_is_above_version_0_at_hour_1():
+    overrides = ["hours=1", "seed=7105", "fleet.online_count=100", "fleet.enrolled_count=100"]
+    overrides += ["fleet.attack=member_selection", "fleet.link_options.min_delay_seconds=150"]
+    report = simulate("ice_store", *overrides)
+    assert report.final_return >= report.curve[0].mean_return

@@ -5,11 +5,15 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.learning.defence.displacements import ANCHOR_PERIODS
 from fleetgrad.learning.defence.majority import MAX_QUIET_CORRECTION, decode_majority_state
+from fleetgrad.learning.factory import create_basis
 from fleetgrad.learning.learner import _UNDONE_ANCHOR_PERIOD
+from fleetgrad.learning.modes import MemberBudget, TrustedMode
 from fleetgrad.learning.optimizer.state import decode_optimizer_state, encode_optimizer_state
+from fleetgrad.learning.simulator import Simulator
 from fleetgrad.simulation.runner import simulate_scenario
 from tests.learning.harness import Fleet, GroupedTask
 from tests.learning.test_confirmed_steps import ICE_STORE_PATH, simulate_pilot
@@ -130,3 +134,23 @@ def test_failover_does_not_change_a_step_with_controls():
     fleet.restart_learner()
     expected = fleet.learner.compute_step(fleet.context, batch)
     assert np.array_equal(result.delta, expected.delta) and result.optimizer_state == expected.optimizer_state
+
+
+@pytest.mark.parametrize("horizon", [4, 24, 100, 500, 1000, 5000])
+@pytest.mark.parametrize("episode_count", [2, 4, 64, 4096])
+def test_controls_take_at_most_twice_the_members_budget(horizon, episode_count):
+    """learner-8. The members get 24,576 steps, or at least eight members of four episodes."""
+    task, config = GroupedTask(), LearningConfig(episodes_per_gradient=episode_count)
+    task.horizon = horizon
+    simulator = Simulator(config, create_basis(PolicyConfig(hidden_sizes=(4,)), task), task)
+    batches = simulator.draw_control_batches((), b"", np.random.default_rng(0))
+    step_count = sum(len(batch.member_indexes) * batch.episode_count * horizon for batch in batches)
+    assert step_count <= max(2 * 24_576, 8 * 4 * horizon)
+    assert all(len(batch.member_indexes) and batch.episode_count >= 2 for batch in batches)
+
+
+def test_step_at_a_long_lag_works_with_the_fewest_controls(monkeypatch):
+    monkeypatch.setattr(TrustedMode, "member_budget", MemberBudget(128, 8, 256))
+    fleet = Fleet(GroupedTask())
+    fleet.train_policy(10, lag=6)
+    assert fleet.context.parent_version == 10 and fleet.evaluate_gain() > 0.5

@@ -23,3 +23,11 @@ It still loses 1.4 in its first 18 minutes, so `test_pilot_under_attack_is_never
 On slow links, the learner [returns to an earlier version, pauses and alerts](../../decisions/controls-and-null-space.md#the-return-to-an-earlier-version). The first steps still lose, and adversaries with faster links can still hold a slow fleet near or below version 0.
 
 **Test.** `tests/learning/test_controls.py` and `tests/learning/test_device_history.py`. The latter's run of the new `scenarios/wrong_simulator/ice_store.toml` is a faster rewrite of the tester's task.
+
+## Links of 150 to 600 s (open)
+
+A model tester found that `member_selection` holds `ice_store.toml` at -6 there for 2.5 hours, with no alert and `covered`. Commit 4783e0a8 does the same. Honest fleets return to version 0 by minute 55.
+The simulator saturates the actions before the rows arrive. The median row then exceeds the controls by about 0.15 on the probe and 0.1 against the simulator, which are the vote's tolerances. The honest median opposes the change by only 0.02.
+47 of the first 58 rounds also exceeded the adversary bound. Limiting the blind steps had not helped under this attack (-7.2). Omitting the suspects from the vote is untried, and would void its proof.
+
+`test_attacked_fleet_on_slow_links_is_above_version_0_at_hour_1` is expected to fail.

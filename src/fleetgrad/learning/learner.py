@@ -292,7 +292,7 @@ class NaturalGradientLearner:
             member_projections,
             lag_offsets,
             own_projection,
-            1 if comparison.has_controls else self._simulator.signal_ratio,
+            self._simulator.control_signal_ratio if comparison.has_controls else self._simulator.signal_ratio,
             comparison.has_controls * batch.adversary_vote_share,
         )
         dissents = compute_dissents(reference.majority.correction, projections, medians)
@@ -327,7 +327,8 @@ class NaturalGradientLearner:
         correction = compute_correction(0.0)
         if correction < previous:  # a fall that outran the newer rows would release the simulator again
             return previous - (previous - correction) * _compute_lag_discount(reference, batch) ** 2
-        if correction == previous or comparison.has_controls or self._simulator.signal_ratio == 1:
+        has_equal_episode_counts = self._simulator.control_signal_ratio == self._simulator.signal_ratio
+        if correction == previous or comparison.has_controls or has_equal_episode_counts:
             return correction
         *_, encoded_rows = reference.run_controls(np.array([reference.context.parent_version]))
         projections = encoded_rows @ reference.dissent_axes.T + vote.lag_offsets.clip(min=0)

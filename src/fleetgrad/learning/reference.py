@@ -47,7 +47,7 @@ class Comparison(NamedTuple):
     """Honest rows exceed `encoded_rows` by this, on average."""
     calibrator: Calibrator
     has_controls: bool
-    """If True, the members ran the agents' episode count at the rows' versions, which adversaries declare."""
+    """If True, the members are controls at the rows' versions, some of which adversaries declare."""
 
 
 class Reference:

@@ -29,7 +29,7 @@ _MIN_EPISODE_COUNT, _MAX_EPISODE_COUNT = 32, 128
 _EPISODES_PER_MEMBER = 4
 _MEMBERS_PER_BATCH = 16
 _CONTROL_BATCH_COUNT, _CONTROL_BUDGET_RATIO = 16, 2
-"""The controls get this multiple of the members' steps, but at least one member in each batch."""
+"""The controls get this multiple of the members' budget of steps."""
 _CACHED_VERSION_COUNT = 16
 
 
@@ -63,8 +63,17 @@ class Simulator:
         self.member_count = min(
             max(step_count // (_EPISODES_PER_MEMBER * task.horizon), min_count), max_count
         )
-        control_count = _CONTROL_BUDGET_RATIO * step_count // (config.episodes_per_gradient * task.horizon)
-        self._control_count = max(min(control_count, self.member_count), _CONTROL_BATCH_COUNT)
+        control_budget = _CONTROL_BUDGET_RATIO * step_count // task.horizon
+        self._control_batch_count = min(_CONTROL_BATCH_COUNT, self.member_count)
+        self._control_episode_count: int = min(
+            max(control_budget // self._control_batch_count, _EPISODES_PER_MEMBER),
+            config.episodes_per_gradient,
+        )
+        """An agent's count, as far as the budget allows. The controls run within the step's timeout."""
+        self._control_count = min(
+            max(control_budget // self._control_episode_count, self._control_batch_count), self.member_count
+        )
+        self.control_signal_ratio: float = (config.episodes_per_gradient / self._control_episode_count) ** 0.5
         self.signal_ratio: float = (config.episodes_per_gradient / _EPISODES_PER_MEMBER) ** 0.5
         """The mean of an agent's normalized gradient over that of a member here, which has other episodes."""
         self.is_linearizable = is_linearizable(basis.spec, task, _MEMBERS_PER_BATCH * _EPISODES_PER_MEMBER)
@@ -128,13 +137,13 @@ class Simulator:
     def draw_control_batches(
         self, retained_members: tuple[int, ...], calibration: bytes, rng: np.random.Generator
     ) -> list[MemberBatch]:
-        """Like `draw_batches`, for members that run as many episodes as an agent."""
+        """Like `draw_batches`, for members that run about as many episodes as an agent."""
         members = draw_member_indexes(self._control_count, calibration, rng)
         retained_members = retained_members[: len(members) // 2]
         members[: len(retained_members)] = retained_members
         return [
-            MemberBatch(batch, int(rng.integers(2**63)), calibration, self._config.episodes_per_gradient)
-            for batch in np.array_split(members, _CONTROL_BATCH_COUNT)
+            MemberBatch(batch, int(rng.integers(2**63)), calibration, self._control_episode_count)
+            for batch in np.array_split(members, self._control_batch_count)
         ]
 
     def estimate_gradients(self, parameters: FloatArray, block_index: int, batch: MemberBatch) -> FloatArray:
