@@ -11,7 +11,7 @@ from fleetgrad.coordinator.rollout import find_share
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server import admin_client
 from fleetgrad.server.admin import api
-from fleetgrad.server.admin.client.transport import UnknownRequestError
+from fleetgrad.server.admin.client.transport import AdminTransport, UnknownRequestError
 from fleetgrad.server.admin.queries import log_queries, selection
 from fleetgrad.server.admin.queries.device_requests import answer_device_request
 from fleetgrad.server.admin_client import AdminClient
@@ -273,3 +273,30 @@ def test_revocation_by_file_checks_every_name_and_begins_with_a_small_entry(
     assert counts == {"revoked_count": 4, "already_revoked_count": 1}
     entries = cluster.archive.iterate_entries(head_index + 1, cluster.archive.head_index)
     assert [entry.body.agent_indexes for entry in entries] == [[1, 2], [4, 7]]
+
+
+@pytest.mark.parametrize(
+    "arguments",
+    [
+        ["revoke", "a"],
+        ["quarantine", "a"],
+        pytest.param(
+            ["revoke", "--label", "site=north"],
+            marks=pytest.mark.xfail(strict=True, reason="stop-14: `SelectIndexes` has no fallback"),
+        ),
+    ],
+)
+def test_stop_of_devices_does_not_retry_a_request_that_release_0_8_0_lacks(cluster, monkeypatch, arguments):
+    """stop-14: while a replica is stopped, the transport retries for all of `timeout_seconds`."""
+    enrol_devices(cluster, {"a": "north"})
+    send_request, head_index, timeouts = AdminTransport.send_request, cluster.archive.head_index, set()
+
+    def refuse_new_request(transport, request, schema, timeout_seconds=None):
+        if isinstance(request, api.LookUpIndexes | api.LookUpDevices | api.SelectIndexes):
+            timeouts.add(timeout_seconds)
+            raise UnknownRequestError("unknown")
+        return send_request(request, schema)
+
+    monkeypatch.setattr(AdminTransport, "send_request", refuse_new_request)
+    cluster.run_command("agents", *arguments)
+    assert (timeouts, cluster.archive.head_index) == ({0}, head_index + 1)

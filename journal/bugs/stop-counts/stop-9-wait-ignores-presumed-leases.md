@@ -24,7 +24,10 @@ It now succeeds if no online device is left, and the last stop has the same labe
 
 **Cost.** After a restore with over 5% of the devices offline, a wait takes at least 10 minutes. It can be early if over half of the active devices reach the cluster and the others never do, as with any device that is offline from before a command.
 
-**Test.** tests/server/devices/test_presumed_lease_wait.py
+**Partly undone.** The chosen time and the rule for repeated stops both gave wrong answers (stop-12, stop-13). A restore now awaits every device without a report, and that rule is deleted.
+So this bug is open for a restore at which over 5% of the counted devices stay offline. The wait then exits with 1, which is the safe error.
+
+**Test.** tests/server/devices/test_presumed_lease_wait.py. The case `restore` of the offline majority is a strict expected failure.
 
 **Reruns.** In the tester's scripts, `rollout show --wait` now exits with 0 after the restore and after the rejoin. `rollout set 0 --wait --timeout-seconds 10`, a minute after the restore, still exits with 1:
 a repeated stop awaits every device that may be online, and the 10 minutes had not passed.

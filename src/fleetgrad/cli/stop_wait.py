@@ -1,7 +1,6 @@
 """`--wait`: showing a stop's acknowledgements until a share of the online devices has stopped.
 
 Invariant: success rests only on acknowledgements of the command's own devices, never on their silence.
-A command that only repeats the last stop has that stop's devices, and also awaits every online one.
 """
 
 import math
@@ -12,7 +11,6 @@ import typer
 from msgspec.structs import replace
 from typer.core import TyperCommand
 
-from fleetgrad.config.labels import fold_labels
 from fleetgrad.errors import FleetgradError, InputError
 from fleetgrad.server.admin.api import SummarizeRollout
 from fleetgrad.server.admin.documents import RolloutSummary, StopProgress
@@ -93,21 +91,6 @@ def _read_summary(client: AdminClient, request: SummarizeRollout) -> RolloutSumm
         return summary
 
 
-def _is_repeated_stop_complete(client: AdminClient, stop: StopProgress, share: float) -> bool:
-    """Return whether `stop` awaits only offline devices, and repeats the last stop, which reached `share`."""
-    if (
-        stop.labels is None
-        or stop.expected_count + stop.silent_count + stop.resumed_count + stop.unreported_count
-    ):
-        return False
-    last_stop = _read_summary(client, SummarizeRollout()).stop
-    if last_stop is None or last_stop.entry_index >= stop.entry_index:
-        return False
-    labels = {} if last_stop.is_restore else last_stop.labels
-    has_same_labels = labels is not None and fold_labels(labels) == fold_labels(stop.labels)
-    return has_same_labels and is_share_stopped(last_stop, share)
-
-
 def wait_for_stop(
     client: AdminClient,
     share: float,
@@ -131,7 +114,7 @@ def wait_for_stop(
             if not request.stop_index:
                 request = SummarizeRollout(None, stop.entry_index, stop.labels, stop.last_entry_index)
             text = _format_progress(stop, summary)
-            is_complete = is_share_stopped(stop, share) or _is_repeated_stop_complete(client, stop, share)
+            is_complete = is_share_stopped(stop, share)
             is_stalled = stop.stopped_count == stop.expected_count and not stop.unreported_count
         except UnavailableError as error:
             text = f"the counts are unavailable: {error}"
@@ -141,6 +124,8 @@ def wait_for_stop(
             print_time, printed_text = now, text
         if is_complete:
             return summary
+        if entry_index and is_stalled and not stop.stopped_count + stop.offline_stopped_count:
+            text += "; if the command repeats an earlier stop or a restore, use `rollout show --wait`"
         if now >= deadline:
             raise FleetgradError(
                 f"the stop stays committed, but after timeout_seconds={timeout_seconds:g}, {text}"

@@ -417,13 +417,22 @@ class AdminClient:
                 return entries
             max_index = page[-1].index - 1
 
+    def _send_optional_request(self, request: api.Request, schema: type[Document]) -> Document:
+        """For a `request` with a fallback: `UnknownRequestError` does not wait for a stopped replica."""
+        try:
+            return self.send_request(request, schema, timeout_seconds=0)
+        except UnknownRequestError:
+            raise
+        except UnavailableError:
+            return self.send_request(request, schema)
+
     def find_devices(self, names: Iterable[str], includes_reports: bool = True) -> dict[str, DeviceRecord]:
         """Return those of `names` that are enrolled. Only their reports need the device table."""
 
         def find_batch(batch: list[str]) -> list[DeviceRecord]:
             if not includes_reports:
                 with contextlib.suppress(UnknownRequestError):  # release 0.8.0 lacks it
-                    return self.send_request(api.LookUpDevices(batch), list[DeviceRecord])
+                    return self._send_optional_request(api.LookUpDevices(batch), list[DeviceRecord])
             return self.send_request(api.FindDevices(batch), list[DeviceRecord])
 
         batches = list(split_into_requests(names))
@@ -432,7 +441,7 @@ class AdminClient:
 
     def _look_up_indexes(self, names: list[str]) -> documents.IndexLookup:
         try:
-            return self.send_request(api.LookUpIndexes(names), documents.IndexLookup)
+            return self._send_optional_request(api.LookUpIndexes(names), documents.IndexLookup)
         except UnknownRequestError:  # release 0.8.0 lacks it
             devices = self.find_devices(names)
         return documents.IndexLookup(

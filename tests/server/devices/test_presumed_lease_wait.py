@@ -9,9 +9,13 @@ from msgspec.structs import replace
 
 from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.errors import FleetgradError
-from tests.server.devices.test_stop_wait import HOSPITALS, Fleet, pass_rounds
+from tests.server.devices.test_stop_wait import HOSPITALS, NORTH, SOUTH, Fleet, pass_rounds
 
 FAULTS = ["restore", "rejoin", "rejoin and rollback"]
+RESTORE_FAILURE = pytest.mark.xfail(
+    strict=True, raises=FleetgradError, reason="stop-9: a restore awaits every device whose report is lost"
+)
+FAULTS_WITH_OFFLINE_MAJORITY = [pytest.param("restore", marks=RESTORE_FAILURE), *FAULTS[1:]]
 
 
 def create_stopped_fleet(directory, monkeypatch, fault, online_indexes):
@@ -48,7 +52,7 @@ def test_first_acknowledgement_after_lost_reports_is_no_success(tmp_path, monkey
         fleet.wait_for_stop()
 
 
-@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("fault", FAULTS_WITH_OFFLINE_MAJORITY)
 def test_wait_without_a_timeout_succeeds_with_an_offline_majority(tmp_path, monkeypatch, fault):
     fleet = create_stopped_fleet(tmp_path, monkeypatch, fault, range(4))
     monkeypatch.setattr(time, "sleep", lambda _: pass_rounds(fleet, range(4)))
@@ -69,8 +73,9 @@ def test_fleet_that_cannot_reach_the_cluster_is_no_success(tmp_path, monkeypatch
     fleet.poll_devices(range(5))
     with pytest.raises(FleetgradError, match="19 of them may be online"):
         fleet.wait_for_stop()
-    pass_rounds(fleet, range(8))
-    assert fleet.wait_for_stop().stopped_count == 8
+    device_count = 23 if fault == "restore" else 8
+    pass_rounds(fleet, range(device_count))
+    assert fleet.wait_for_stop().stopped_count == device_count
 
 
 @pytest.mark.parametrize("fault", FAULTS)
@@ -103,11 +108,15 @@ def test_wait_succeeds_only_after_the_online_devices_have_stopped(tmp_path, monk
         if stopped_indexes != set(online_indexes):
             with pytest.raises(FleetgradError):
                 fleet.wait_for_stop()
+    if fault == "restore":  # it awaits every device
+        pass_rounds(fleet, online_indexes := range(23))
     assert fleet.wait_for_stop().stopped_count == len(online_indexes)
 
 
 @pytest.mark.parametrize("fault", ["none", "restore", "rejoin"])
-def test_repeated_stop_awaits_the_first_one_and_every_online_device(tmp_path, monkeypatch, fault):
+def test_repeated_stop_with_an_offline_device_advises_the_wait_for_the_first_one(
+    tmp_path, monkeypatch, fault
+):
     fleet = create_stopped_fleet(tmp_path, monkeypatch, fault, range(23))
     index = fleet.set_share(0.0)
     fleet.poll_devices(range(22))
@@ -115,7 +124,9 @@ def test_repeated_stop_awaits_the_first_one_and_every_online_device(tmp_path, mo
     with pytest.raises(FleetgradError, match="0 of 1 online devices"):
         fleet.wait_for_stop(index, {})
     pass_rounds(fleet, range(23))
-    assert fleet.wait_for_stop(index, {}).offline_unstopped_count == 1
+    with pytest.raises(FleetgradError, match="use `rollout show --wait`"):
+        fleet.wait_for_stop(index, {})
+    assert fleet.wait_for_stop().offline_unstopped_count == 1
 
 
 def test_repeated_stop_does_not_succeed_by_silence_or_by_other_devices(tmp_path, monkeypatch):
@@ -144,3 +155,55 @@ def test_control_group_does_not_complete_the_stop_of_a_restore(tmp_path, monkeyp
             fleet.wait_for_stop()
     fleet.poll_devices(HOSPITALS)
     assert fleet.wait_for_stop().stopped_count == 1
+
+
+@pytest.mark.parametrize("restore_count", [1, 2])
+@pytest.mark.parametrize("active_count", [0, 24])
+@pytest.mark.parametrize("reachable_count", [1, 13, 22])
+def test_restore_awaits_devices_that_never_reach_the_cluster(
+    tmp_path, monkeypatch, restore_count, active_count, reachable_count
+):
+    """stop-12."""
+    fleet = create_stopped_fleet(tmp_path, monkeypatch, "restore", range(active_count))
+    for _ in range(restore_count - 1):
+        fleet.pass_time(40)
+        fleet.restore_cluster()
+    pass_rounds(fleet, range(reachable_count))
+    pass_rounds(fleet, range(reachable_count))
+    with pytest.raises(FleetgradError, match=f" {24 - reachable_count} devices went offline"):
+        fleet.wait_for_stop(timeout_seconds=None)
+    with pytest.raises(FleetgradError):
+        fleet.wait_for_stop(fleet.set_share(0.0), {})
+
+
+def test_later_stop_does_not_await_devices_that_are_offline_since_a_restore(tmp_path, monkeypatch):
+    fleet = create_stopped_fleet(tmp_path, monkeypatch, "restore", range(4))
+    fleet.set_share(1.0)
+    pass_rounds(fleet, range(4))
+    pass_rounds(fleet, range(4))
+    index = fleet.set_share(0.0)
+    fleet.poll_devices(range(4))
+    assert fleet.wait_for_stop(index, {}).stopped_count == 4
+
+
+def test_stop_does_not_succeed_by_an_earlier_one_with_the_same_labels(tmp_path, monkeypatch):
+    """stop-13: the earlier stop has no device of the north, which a ramp stops later."""
+    fleet, online_indexes = Fleet(tmp_path, monkeypatch), [*HOSPITALS, *SOUTH]
+    fleet.set_share(0.0, 600, {"group": "north"})
+    fleet.set_share(0.0, keeps_label_shares=True)
+    fleet.poll_devices(online_indexes)
+    while ramps := fleet.list_running_ramps():
+        fleet.advance_ramp(ramps[0])
+    pass_rounds(fleet, online_indexes)
+    pass_rounds(fleet, online_indexes)
+    with pytest.raises(FleetgradError, match=f"{len(NORTH)} offline devices may still act"):
+        fleet.wait_for_stop(fleet.set_share(0.0), {})
+
+
+@pytest.mark.xfail(strict=True, reason="stop-15: after a rejoin, one report starts the time for polls")
+def test_rejoin_awaits_devices_that_never_reach_the_cluster(tmp_path, monkeypatch):
+    fleet = create_stopped_fleet(tmp_path, monkeypatch, "rejoin", range(24))
+    pass_rounds(fleet, [0])
+    pass_rounds(fleet, [0])
+    with pytest.raises(FleetgradError):
+        fleet.wait_for_stop()

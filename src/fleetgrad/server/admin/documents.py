@@ -240,7 +240,6 @@ class StopProgress(msgspec.Struct):
     """With `entry_index`, they identify a `rollout set`."""
     unreported_count: int = 0
     """Those of `offline_unstopped_count` that may be online, because their reports may be lost."""
-    is_restore: bool = False
 
     @property
     def expected_count(self) -> int:

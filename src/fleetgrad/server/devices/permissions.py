@@ -118,6 +118,7 @@ class LogSummary(msgspec.Struct):
     rollback_index: int = 0
     promotion_index: int = 0
     restore_index: int = 0
+    restore_unix_time: float = 0.0
     restored_count: int = 0
     """The devices that the cluster before the last restore can have known."""
     may_lack_enrolments: bool = False
@@ -288,7 +289,7 @@ class Permissions:
             log.stop_unix_time = command.unix_time
         if entry.is_restore:
             log.restore_index, log.restored_count = entry.index, log.device_count
-            log.restored_active_count = log.active_count
+            log.restore_unix_time, log.restored_active_count = entry.unix_time, log.active_count
             log.may_lack_enrolments = self._may_lack_enrolments() or not (
                 isinstance(body, Restore) and body.kind == RestoreKind.TAKEOVER
             )

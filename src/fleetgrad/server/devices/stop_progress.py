@@ -8,6 +8,7 @@ and however long it is silent. Only an own device counts for it, by an acknowled
 A device that may be one of them, but is not known to be, counts only against it.
 A presumed lease counts against the command like a recorded one, and for it if the device was in the rollout.
 A device whose report may be lost counts as online until it has had the time for three polls.
+If a restore lost it, the device counts as having been online at that restore.
 """
 
 import numpy as np
@@ -156,8 +157,13 @@ def count_devices(
     is_stopped = has_acknowledged & had_lease & ~is_pending
 
     is_unreported = (is_pending | is_scheduled) & states.is_presumed & ~has_report
-    if not (is_awaiting_reports := _is_awaiting_reports(view)) and view.contact_start_time is None:
-        was_online |= is_unreported  # the devices cannot reach the cluster
+    is_awaiting_reports = _is_awaiting_reports(view)
+    is_near_restore = log.restore_index > 0 and (
+        selection.entry_index <= log.restore_index
+        or log.restore_unix_time > view.min_polling_time - (view.unix_time - unix_time)
+    )
+    if not is_awaiting_reports and (is_near_restore or view.contact_start_time is None):
+        was_online |= is_unreported  # they may be unable to reach the cluster
     groups = {
         "stopped_count": is_stopped & is_online,
         "online_unstopped_count": is_pending & is_online,

@@ -234,7 +234,6 @@ def summarize_rollout(
             stop_time,
             labels=selection.labels,
             last_entry_index=selection.last_entry_index,
-            is_restore=selection.entry_index == log.restore_index,
             **stop_counts,
         )
         if has_stop

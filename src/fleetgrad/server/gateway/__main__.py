@@ -43,7 +43,8 @@ async def serve_gateway(config: ReplicaConfig, worker_index: int) -> None:
         deriver = KeyDeriver(keys, follower.archive.agents, worker_index, len(address.gateway_ports))
         contact = RepositoryContact(config.repository_contact_path)
         service.may_grant_leases, service.is_lease_undecided = contact.may_grant_leases, contact.is_undecided
-        follower.archive.decisions.get_highest_sequences()  # a first call would block requests
+        with contextlib.suppress(Exception):  # it only fills a cache; a stop needs no old, damaged round
+            follower.archive.decisions.get_highest_sequences()  # a first call would block requests
         udp_transport = UdpListener(config.listen_host, address.agent_udp_port)
         cleanup.callback(udp_transport.close)
         service.responder.transmit_replies = udp_transport.transmit_replies
