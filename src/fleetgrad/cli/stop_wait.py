@@ -125,7 +125,7 @@ def wait_for_stop(
         if is_complete:
             return summary
         if entry_index and is_stalled and not stop.stopped_count + stop.offline_stopped_count:
-            text += "; if the command repeats an earlier stop or a restore, use `rollout show --wait`"
+            text += "; to await only the devices of the last stop or restore, use `rollout show --wait`"
         if now >= deadline:
             raise FleetgradError(
                 f"the stop stays committed, but after timeout_seconds={timeout_seconds:g}, {text}"
