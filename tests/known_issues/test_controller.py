@@ -5,6 +5,8 @@ import pytest
 
 from tests.agent.returns import create_event_returns, create_returns, measure_policy_share, run_check
 from tests.agent.test_building_controller import Site
+from tests.agent.test_controller_inputs import create_controller
+from tests.agent.test_controller_state import choose_setpoints
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="recorded-21: a sensor offset of 1 K is missed")
@@ -36,3 +38,11 @@ def test_recurring_outliers_do_not_delay_a_refusal(outlier, period):
     returns = np.vstack([create_returns(-10, -7, 100), create_returns(-10, -30, 50)])
     returns[3:100:period] = outlier
     assert sum(run_check(returns, 100)) <= 13
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="override-1: only these files have the mode")
+def test_setback_keeps_its_mode_if_both_copies_of_the_state_are_damaged(tmp_path):
+    expected = choose_setpoints(create_controller(tmp_path), -5, 0, 12)
+    for name in ("control-state", "control-state-copy"):
+        (tmp_path / name).write_bytes(b"damaged")
+    assert choose_setpoints(create_controller(tmp_path), -5, 1, 12) == expected

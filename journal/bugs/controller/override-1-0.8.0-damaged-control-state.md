@@ -6,11 +6,13 @@
 - **Cost:** one more small write per call.
 - **Test:** `test_current_copy_of_a_damaged_state_keeps_the_mode_of_a_setback` in `tests/agent/test_controller_upgrade.py`.
 
-## Both files are damaged
+## Both files are damaged (open)
 
-A third copy would only move the fault, and an upgrade from 0.6.0 has no copy at all. So the harm is now bounded, whatever was lost: an override of unknown mode never cools below `min_setpoint`
-or heats above `max_setpoint`. If its temperature is beyond the limit on the side of the weather's mode, it is a setback in that mode. If that guess is wrong, the home keeps the occupant's own opposite setpoint.
+The setpoints then still bracket the override.
 
-- **Cost:** a cooling override of 16 °C whose mode was lost cools only to `min_setpoint`, until the occupant changes it. [The decision](../../decisions/unknown-override-mode.md) had refused that,
-  but such an occupant is at home, and one who left a setback is not.
-- **Test:** `test_setback_keeps_its_mode_if_both_copies_of_the_state_are_damaged`. Two tests that required the old setpoints beyond the comfort limits now require these.
+- **Attempt (a385f2ad, reverted):** an override of unknown mode stayed within the comfort limits, and beyond them took the weather's mode if it was a setback in that mode.
+- **Result:** a model tester found that a cooling override of 19 °C then had a cooling setpoint of 26 °C in cold weather, instead of 20 °C. That breaks the promise that an override
+  with a damaged state holds within 1 K, and the attempt had to weaken `test_setpoints_bracket_the_override_for_any_log_of_an_earlier_release`.
+- **No fix keeps that promise:** without the files, a heating setback and a cooling override of the same temperature have the same inputs, and only the first may exceed the bracket.
+  A third copy would only move the fault.
+- **Test:** the expected failure `test_setback_keeps_its_mode_if_both_copies_of_the_state_are_damaged` in `tests/known_issues/test_controller.py`.

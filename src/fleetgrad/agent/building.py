@@ -188,8 +188,6 @@ class BuildingController:
         if not math.isnan(override):
             preferred = self._nameplate.preferred_temperature.item()
             mode = state.hold_override(override, is_heating, switch, indoor, preferred)
-            if mode is None and self._rules.is_setback(override, is_heating):
-                mode = is_heating
             setpoints = self._rules.convert_override(override, mode)
         if policy and is_free:
             setpoints = self._rules.limit_recovery(setpoints, indoor, state.get_recovery_start(indoor))

@@ -110,21 +110,13 @@ class SetpointRules:
         offsets = np.where(days.load_signs < 0, self._preferred - heating, cooling - self._preferred)
         return np.full(days.prices.shape, offsets / SETPOINT_RANGE)
 
-    def is_setback(self, temperature: float, is_heating: bool) -> bool:
-        """Return whether only the opposite equipment could reach `temperature` from the comfort limits."""
-        return temperature < self._min_setpoint if is_heating else temperature > self._max_setpoint
-
     def convert_override(self, temperature: float, is_heating: bool | None) -> Setpoints:
-        """An override sets one mode's setpoint.
-
-        If `is_heating` is None, both setpoints bracket it, but no equipment runs beyond the comfort limits.
-        """
+        """An override sets one mode's setpoint. If `is_heating` is None, both setpoints bracket it."""
         cooling, heating, _ = self.get_own_setpoints(bool(is_heating))
         if heating is None:
             return Setpoints(temperature, None, "occupant")
         if is_heating is None:
-            cooling = max(temperature + MIN_DEADBAND, self._min_setpoint)
-            return Setpoints(cooling, min(temperature - MIN_DEADBAND, self._max_setpoint), "occupant")
+            return Setpoints(temperature + MIN_DEADBAND, temperature - MIN_DEADBAND, "occupant")
         if is_heating:
             return Setpoints(max(cooling, temperature + 2 * MIN_DEADBAND), temperature, "occupant")
         return Setpoints(temperature, min(heating, temperature - 2 * MIN_DEADBAND), "occupant")
