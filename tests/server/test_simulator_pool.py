@@ -4,6 +4,7 @@ import signal
 import subprocess
 import sys
 import time
+from types import SimpleNamespace
 
 import psutil
 import pytest
@@ -93,8 +94,16 @@ def test_calls_of_a_stopped_or_hung_child_run_locally(method_name):
 
 
 def test_timeout_follows_the_longest_local_call(monkeypatch):
-    monkeypatch.setattr(simulator_pool.time, "thread_time", iter([0, 100, *[100] * 100_000]).__next__)
+    clock = SimpleNamespace(monotonic=iter([0, 100, *[100] * 100_000]).__next__)
+    monkeypatch.setattr(simulator_pool, "time", clock)
     pool = create_pool()
     pool.start_calls(CALLS)[0]()
     wait_for_child(pool)
     assert pool.start_calls([SimulatorCall("sleep_and_get_process_id", (3,))])[0]() != os.getpid()
+
+
+def test_call_that_waits_without_cpu_time_does_not_time_out():
+    pool, calls = create_pool(), [SimulatorCall("sleep_and_get_process_id", (3,))]
+    assert pool.start_calls(calls)[0]() == os.getpid()
+    wait_for_child(pool)
+    assert pool.start_calls(calls)[0]() != os.getpid()

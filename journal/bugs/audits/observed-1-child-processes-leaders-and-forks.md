@@ -6,10 +6,11 @@ Found by model testers, shortly before the release of 0.9.0. They left no script
 
 **Cause.** Since 1d13ec07, the step waited for the child, whose own timeout was 600 s.
 
-**Fix.** A child's timeout is 2 s plus three times the CPU time of the longest call in the learner's own process. All unfinished calls then run in that process, and new children start.
-A timeout that was too short corrects itself, because the repeated call is measured. Wall time was rejected: one pause of the learner would have raised the timeout for good.
+**Fix.** A child's timeout is 2 s plus three times the elapsed time of the longest call in the learner's own process. All unfinished calls then run in that process, and new children start.
+A timeout that was too short corrects itself, because the repeated call is measured.
+The first fix (32b38fa6) measured CPU time. A model tester found that a simulator that waits for another process then timed out with every new pool, which `test_call_that_waits_without_cpu_time_does_not_time_out` shows.
 
-**Cost.** Children that are over three times as slow as their parent are restarted. A job whose single calls take over 7 s can still reach the step's timeout.
+**Cost.** Children that are over three times as slow as their parent are restarted. A job whose single calls take over 7 s can still reach the step's timeout, and so can a learner that was paused that long during a local call, until it loads its job again.
 
 **Test.** `test_calls_of_a_stopped_or_hung_child_run_locally` in `tests/server/test_simulator_pool.py`.
 

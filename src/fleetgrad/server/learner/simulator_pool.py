@@ -1,6 +1,6 @@
 """Child processes that run the learner's simulator. Its many short NumPy calls do not scale in threads.
 
-Invariant: a stopped or hung child delays a step by one timeout, which follows the cost of a call in this
+Invariant: a stopped or hung child delays a step by one timeout, which follows the duration of a call in this
 process. All unfinished calls then run here.
 """
 
@@ -19,7 +19,7 @@ from fleetgrad.process_pool import ProcessPool, ProcessPoolError
 
 _START_TIMEOUT_SECONDS = 600.0
 _TIMEOUT_MARGIN_SECONDS, _TIMEOUT_FACTOR = 2.0, 3
-"""A child's timeout is the margin, plus the factor times the CPU time of the longest call in this process."""
+"""A child's timeout is the margin, plus the factor times the elapsed time of the longest local call."""
 
 logger = logging.getLogger(__name__)
 _child_simulator: Simulator
@@ -81,9 +81,9 @@ class SimulatorPool:
         return self._compute_local_result(call)
 
     def _compute_local_result(self, call: SimulatorCall) -> object:
-        start_seconds = time.thread_time()
+        start_seconds = time.monotonic()  # a simulator can wait without using CPU time
         result = call.compute_result(self._simulator)
-        self._max_call_seconds = max(self._max_call_seconds, time.thread_time() - start_seconds)
+        self._max_call_seconds = max(self._max_call_seconds, time.monotonic() - start_seconds)
         return result
 
 
