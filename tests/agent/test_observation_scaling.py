@@ -1,4 +1,4 @@
-"""t-clients-3: `Actor` scales a device's observations, or refuses those that seem unscaled."""
+"""t-clients-3, t-devices-1 and t-devices-3: only `is_scaled` decides whether `Actor` scales observations."""
 
 from dataclasses import replace
 
@@ -9,7 +9,6 @@ from fleetgrad.agent.actor import Actor
 from fleetgrad.agent.identity import read_identity, write_identity
 from fleetgrad.agent.runtime import AgentRuntime
 from fleetgrad.errors import InputError
-from fleetgrad.protocol.messages import DeviceFault
 from tests.agent.test_actor import BASIS, OBSERVATION, SPEC, create_policy, get_deployed_action
 from tests.agent.vectors import IDENTITY
 
@@ -37,20 +36,28 @@ def test_actor_applies_the_scaling_of_the_provisioning_file(tmp_path):
         read_identity(path)
 
 
-def test_unscaled_observations_are_refused_by_default(caplog):
-    actor = create_actor()
-    for _ in range(5):
-        assert actor.select_action(POLICY, UNSCALED_OBSERVATION) is None
-        actor.record_reward(1.0)
-    actor.end_episode()
-    assert actor.source.fault == DeviceFault.INVALID_SENSOR and "is_scaled=False" in caplog.text
+@pytest.mark.parametrize("policy", [None, POLICY])
+@pytest.mark.parametrize(
+    ("scales", "offsets"), [(SCALES, OFFSETS), ((0.01,) * 3, (0.0,) * 3), ((1.0,) * 3, (0.0, 0.0, 0.5))]
+)
+def test_provisioned_scaling_requires_is_scaled(scales, offsets, policy):
+    with pytest.raises(InputError, match="needs is_scaled"):
+        create_actor(scales, offsets).select_action(policy, OBSERVATION * scales + offsets)
 
 
-@pytest.mark.parametrize("is_scaled", [None, True])
-def test_firmware_that_scales_keeps_acting(is_scaled):
-    actor = create_actor(is_scaled=is_scaled)
+@pytest.mark.parametrize(
+    ("scales", "offsets", "is_scaled"),
+    [
+        (SCALES, OFFSETS, True),
+        ((6.25,) * 3, (0.0,) * 3, True),
+        ((1.0,) * 3, (0.0,) * 3, None),
+        ((), (), None),
+    ],
+)
+def test_firmware_that_scales_keeps_acting(scales, offsets, is_scaled):
+    actor = create_actor(scales, offsets, is_scaled=is_scaled)
     assert actor.select_action(POLICY, OBSERVATION) == get_deployed_action(POLICY)
-    for observation in np.random.default_rng(0).normal(0, 3, (500, 3)):
+    for observation in np.random.default_rng(0).normal(0, 8, (500, 3)):
         assert actor.select_action(POLICY, observation) is not None
 
 
@@ -59,6 +66,6 @@ def test_scaling_without_provisioned_values_is_an_error():
         create_actor((), (), is_scaled=False).select_action(POLICY, OBSERVATION)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="t-clients-3: they could be scaled values")
-def test_small_unscaled_observations_are_refused_by_default():
-    assert create_actor((0.01,) * 3, (0.0,) * 3).select_action(POLICY, 0.01 * OBSERVATION) is None
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="t-clients-3: the file lacks the scaling")
+def test_unscaled_observations_are_refused_without_a_provisioned_scaling():
+    assert create_actor((), ()).select_action(POLICY, UNSCALED_OBSERVATION) is None
