@@ -3,11 +3,13 @@
 import errno
 import math
 from dataclasses import replace
+from itertools import count
 
 import numpy as np
 import pytest
 
 from fleetgrad.agent.actor import Actor
+from fleetgrad.agent.batch import Batch
 from fleetgrad.agent.store import FileStore
 from fleetgrad.policy.basis import BlockBasis
 from fleetgrad.protocol.messages import DeviceFault
@@ -112,3 +114,31 @@ def test_damaged_file_only_loses_its_episodes(tmp_path, name):
     (tmp_path / name).write_bytes(b"damaged")
     save_complete_batch(tmp_path)
     assert take_gradient_after_restart(tmp_path) is not None
+
+
+@pytest.mark.parametrize("disk_state", ["full", "read_only", "intermittent"])
+@pytest.mark.parametrize("seed", range(5))
+def test_no_episode_enters_two_gradients(tmp_path, monkeypatch, disk_state, seed):
+    """t-devices-2. Each episode has a unique reward, and a gradient's values list those of its batch."""
+    rng, write_document, rewards = np.random.default_rng(seed), FileStore.write, count()
+
+    def write_or_fail(store, name, document):
+        if {"full": bool(document), "read_only": True, "intermittent": rng.random() < 0.4}[disk_state]:
+            raise OSError(errno.EIO, disk_state)
+        write_document(store, name, document)
+
+    monkeypatch.setattr(Batch, "compute_gradient", lambda batch, *_: [x[0].reward for x in batch.episodes])
+    for _ in range(2):
+        run_episode(actor := create_actor(tmp_path, episode_count=3), POLICY, [next(rewards)])
+    monkeypatch.setattr(FileStore, "write", write_or_fail)
+    provided_rewards = []
+    for index in range(120):
+        if index == 100:
+            monkeypatch.setattr(FileStore, "write", write_document)
+        if rng.random() < 0.3:
+            actor = create_actor(tmp_path, episode_count=3)
+        run_episode(actor, POLICY, [next(rewards)])
+        if rng.random() < 0.7 and (gradient := actor.source.provide_gradient(None)):
+            provided_rewards += gradient.values
+    assert len(provided_rewards) == len(set(provided_rewards))
+    assert min(provided_rewards) < 90  # the disk's faults do not prevent all gradients

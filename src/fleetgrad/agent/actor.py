@@ -4,7 +4,6 @@ import math
 import secrets
 from dataclasses import replace
 from functools import partial
-from operator import itemgetter
 
 import numpy as np
 
@@ -75,6 +74,7 @@ class Actor:
         """The episodes so far, without the fallback's. Empty while the actor does not explore."""
         self._base_version = 0
         """The oldest version that explored in `_batch`."""
+        self._batch_id = ""
         self._saved_batch: Batch | None = None
         self._awaits_first_permission = False
         """True from the reading of the saved state until the step at which `_saved_batch` resumes."""
@@ -129,7 +129,7 @@ class Actor:
             return None
         if not self._batch:
             self._load_policy(policy)
-            self._base_version = policy.version
+            self._base_version, self._batch_id = policy.version, secrets.token_hex(8)
         if (
             is_episode_start
             and self._episode_count
@@ -183,37 +183,35 @@ class Actor:
             episodes, self._batch = list(filter(is_finite, self._batch)), []
         self._save_progress()
         if len(episodes) >= _MIN_EPISODE_COUNT and not fault:
-            batch, batch_id = self._create_batch(episodes), secrets.token_hex(8)
+            batch = self._create_batch(episodes)
             if self._documents:
-                self._documents.write_document(
-                    _COMPLETE_BATCH_FILE_NAME, batch.to_document() | {"id": batch_id}
-                )
-            self._put_gradient(batch, batch_id)
+                self._documents.write_document(_COMPLETE_BATCH_FILE_NAME, batch.to_document())
+            self._put_gradient(batch)
 
     def _create_batch(self, episodes: list[list[Step]]) -> Batch:
         assert self._policy is not None
-        return Batch(
-            episodes, self._base_version, self._policy.server_public_key, self._basis.spec.fingerprint
-        )
+        key, fingerprint = self._policy.server_public_key, self._basis.spec.fingerprint
+        return Batch(episodes, self._base_version, key, fingerprint, self._batch_id)
 
-    def _put_gradient(self, batch: Batch, batch_id: str) -> None:
+    def _put_gradient(self, batch: Batch) -> None:
         assert self._policy is not None
         policy, values = self._policy, batch.compute_gradient(self._spec, self._parameters, self._discount)
         if batch.base_version < policy.version:
             policy = replace(policy, version=batch.base_version)
-        self.source.put_gradient(Gradient(policy, values), partial(self._delete_complete_batch, batch_id))
+        self.source.put_gradient(Gradient(policy, values), partial(self._delete_saved_copies, batch.id))
 
-    def _delete_complete_batch(self, batch_id: str) -> bool:
-        """Return False if a restart could compute its gradient again. Any thread may call it."""
-        return self._documents is None or (
-            self._documents.write_document(_COMPLETE_BATCH_FILE_NAME, {})
-            and self._documents.read_document(_COMPLETE_BATCH_FILE_NAME, itemgetter("id")) != batch_id
+    def _delete_saved_copies(self, batch_id: str) -> bool:
+        """Return False if a restart could use the batch's episodes again. Any thread may call it."""
+        return self._documents is None or all(
+            self._documents.delete_document(name, batch_id)
+            for name in (_BATCH_FILE_NAME, _COMPLETE_BATCH_FILE_NAME)
         )
 
     def _save_progress(self) -> None:
         if self._documents and self._episode_count:
             batch = self._create_batch(self._batch) if self._batch else self._saved_batch
             document = {
+                "id": batch and batch.id,
                 "batch": batch and batch.to_document(),
                 "has_batch_fault": self._has_batch_fault,
                 "incomplete_episode_count": self._incomplete_episode_count,
@@ -231,13 +229,13 @@ class Actor:
     def _resume_batches(self, documents: DocumentDirectory, policy: Policy) -> None:
         saved, self._saved_batch, self._awaits_first_permission = self._saved_batch, None, False
         self._load_policy(policy)
+        complete = documents.read_document(_COMPLETE_BATCH_FILE_NAME, Batch.from_document)
+        if saved and complete and saved.id == complete.id:
+            saved = None  # the write that should have replaced it failed
         if saved and not self._batch and saved.is_valid_for(self._basis.spec, policy):
-            self._batch, self._base_version = saved.episodes, saved.base_version
-        complete = documents.read_document(
-            _COMPLETE_BATCH_FILE_NAME, lambda x: (Batch.from_document(x), x["id"])
-        )
-        if complete and complete[0].is_valid_for(self._basis.spec, policy):
-            self._put_gradient(*complete)
+            self._batch, self._base_version, self._batch_id = saved.episodes, saved.base_version, saved.id
+        if complete and complete.is_valid_for(self._basis.spec, policy):
+            self._put_gradient(complete)
 
     def _record_return(self) -> None:
         activities = self._activities - {DeviceActivity.FAULTY}  # missing observations must not end the check

@@ -31,6 +31,8 @@ class Batch(NamedTuple):
     """The oldest version that explored."""
     server_public_key: bytes
     fingerprint: bytes
+    id: str
+    """The same in every saved copy of these episodes."""
 
     def is_valid_for(self, spec: PolicySpec, policy: Policy) -> bool:
         is_same_job = (self.server_public_key, self.fingerprint) == (
@@ -48,6 +50,7 @@ class Batch(NamedTuple):
             "base_version": self.base_version,
             "server_public_key": self.server_public_key.hex(),
             "fingerprint": self.fingerprint.hex(),
+            "id": self.id,
         }
 
     @classmethod
@@ -56,8 +59,8 @@ class Batch(NamedTuple):
             [Step(np.array(x, np.float32), np.array(y, np.float32), float(reward)) for x, y, reward in steps]
             for steps in document["episodes"]
         ]
-        keys = (bytes.fromhex(document[name]) for name in ("server_public_key", "fingerprint"))
-        return cls(episodes, int(document["base_version"]), *keys)
+        key, fingerprint = (bytes.fromhex(document[name]) for name in ("server_public_key", "fingerprint"))
+        return cls(episodes, int(document["base_version"]), key, fingerprint, document["id"])
 
     def compute_gradient(
         self, spec: PolicySpec, parameters: FloatArray, discount: float | None

@@ -1,5 +1,6 @@
 """Storage for a control loop, which no disk failure may interrupt or block."""
 
+import os
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -22,7 +23,9 @@ class DocumentDirectory:
         self.has_failed = False
         self._lock = threading.Lock()
         self._writer: threading.Thread | None = None
+        """None unless a write has exceeded its timeout and may still take effect."""
         self._unsaved_documents: dict[str, Document] = {}
+        self._failed_names: set[str] = set()
 
     def __reduce__(self) -> tuple[object, ...]:
         """A copy has its own lock and writer."""
@@ -41,9 +44,19 @@ class DocumentDirectory:
         return None
 
     def write_document(self, name: str, document: Document) -> bool:
-        """Return False if a write exceeds `_WRITE_TIMEOUT_SECONDS`, and keep `document` for a later call."""
+        """Return whether `document` is durable. After `_WRITE_TIMEOUT_SECONDS`, keep it for a later call."""
         with self._lock:
-            return self._start_writer(name, document)
+            return self._start_writer(name, document) and name not in self._failed_names
+
+    def delete_document(self, name: str, document_id: str) -> bool:
+        """Delete the document unless it has another "id". Return False if a restart could still read it."""
+        with self._lock:
+            has_pending_write = self._writer is not None
+        is_absent = not has_pending_write and (
+            not os.path.exists(self._directory / name)
+            or self.read_document(name, lambda document: document["id"] != document_id)
+        )
+        return is_absent or self.write_document(name, {})
 
     def _start_writer(self, name: str, document: Document) -> bool:
         self._unsaved_documents[name] = document
@@ -66,6 +79,8 @@ class DocumentDirectory:
         for name, document in documents.items():
             try:
                 FileStore(self._directory).write(name, document)
+                self._failed_names.discard(name)
             except OSError as error:
+                self._failed_names.add(name)
                 logger.error("cannot save name=%r, which stays in memory: %r", name, error)
                 self.has_failed = True
