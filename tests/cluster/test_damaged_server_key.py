@@ -123,7 +123,7 @@ def test_replica_with_a_damaged_key_serves_only_after_its_repair(directory, has_
         cluster.start_replica(A)
         admin = AdminClient(directory)
         wait_until(lambda: "the server key in" in admin.get_status().replicas[0].detail)
-        assert cluster.fetch_reports()[A].processes["etcd"].start_count == 0
+        assert wait_until(lambda: cluster.fetch_reports().get(A)).processes["etcd"].start_count == 0
         with pytest.raises(UnavailableError):
             AdminClient(directory, 0, A).get_server_key()
         create_backup(admin, backup_directory)
