@@ -36,13 +36,13 @@ def test_actor_applies_the_scaling_of_the_provisioning_file(tmp_path):
         read_identity(path)
 
 
-@pytest.mark.parametrize("policy", [None, POLICY])
 @pytest.mark.parametrize(
     ("scales", "offsets"), [(SCALES, OFFSETS), ((0.01,) * 3, (0.0,) * 3), ((1.0,) * 3, (0.0, 0.0, 0.5))]
 )
-def test_provisioned_scaling_requires_is_scaled(scales, offsets, policy):
-    with pytest.raises(InputError, match="needs is_scaled"):
-        create_actor(scales, offsets).select_action(policy, OBSERVATION * scales + offsets)
+def test_provisioned_scaling_applies_by_default(scales, offsets):
+    """The loop of release 0.8.0's manual passes the environment's own observations, and no `is_scaled`."""
+    action = create_actor(scales, offsets).select_action(POLICY, OBSERVATION * scales + offsets)
+    assert action == pytest.approx(get_deployed_action(POLICY), abs=1e-6)
 
 
 @pytest.mark.parametrize(

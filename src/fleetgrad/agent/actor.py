@@ -56,8 +56,8 @@ class Actor:
         """A `discount` of None or 0 follows the episode length.
 
         With `is_scaled=False`, observations are the environment's own, and get the provisioned scaling.
-        With True, the firmware has applied it. None means True, unless the provisioning file has a scaling
-        other than the identity: `select_action` then raises `InputError`.
+        With True, the firmware has applied it. None means False if the provisioning file has a scaling,
+        and otherwise True.
         """
         if episode_count != 0 and episode_count < _MIN_EPISODE_COUNT:
             raise InputError(f"episode_count={episode_count} is neither 0 nor at least {_MIN_EPISODE_COUNT}")

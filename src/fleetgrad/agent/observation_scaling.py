@@ -10,13 +10,7 @@ def convert_observation(
     observation: FloatArray, offsets: tuple[float, ...], scales: tuple[float, ...], is_scaled: bool | None
 ) -> FloatArray:
     """Return the policy's input. `is_scaled` is that of `Actor`: no value shows whether it was scaled."""
-    if is_scaled is None and (any(offsets) or any(scale != 1 for scale in scales)):
-        raise InputError(
-            "the provisioning file has observation_offset and observation_scale, so Actor needs is_scaled: "
-            "pass is_scaled=False for the environment's own observations, or is_scaled=True if the firmware "
-            "computes (observation - offset) / scale"
-        )
-    if is_scaled is None or is_scaled:
+    if is_scaled or (is_scaled is None and not scales):
         return observation
     if not scales:
         raise InputError(
