@@ -32,20 +32,21 @@ def enrol_devices(campaign, rng, prefix="building", count=BATCH_SIZE, c_count=0,
     system.complete_command(*arguments, "--new-devices", rows=rows, interruption=draw_interruption(rng))
     for index, row in enumerate(rows):
         name, is_c = row["name"], index < c_count
-        campaign.device_batches[name] = row.get("batch")
-        campaign.device_hosts[name] = list(system.replica_hosts.values())
         submits = not has_labels or is_c or rng.random() < 0.2
         path = str(output_directory / f"{name}.json")
         system.update_devices([name], provisioning_path=path, is_c=is_c, submits=submits)
+        campaign.forget_hosts(name)
+        campaign.device_batches[name] = row.get("batch")
 
 
 def rotate_device_key(campaign, rng):
     system, [name] = campaign.system, draw_names(campaign, rng, 1)
-    if not system.complete_command("agents", "show", name)["is_revoked"]:
-        directory = system.directory / system.create_name("provisioning")
-        system.complete_command("agents", "rotate-key", name, "--output-directory", directory)
-        campaign.device_hosts[name] = list(system.replica_hosts.values())
-        system.update_devices([name], provisioning_path=str(directory / f"{name}.json"))
+    with campaign.revocation_lock:
+        if not system.complete_command("agents", "show", name)["is_revoked"]:
+            directory = system.directory / system.create_name("provisioning")
+            system.complete_command("agents", "rotate-key", name, "--output-directory", directory)
+            system.update_devices([name], provisioning_path=str(directory / f"{name}.json"))
+            campaign.forget_hosts(name)
 
 
 def add_operator(campaign, rng):

@@ -4,10 +4,13 @@ A step runs commands of up to three operators at once, perhaps an operation, and
 favours a few features, because a bug of two features needs many steps of both.
 """
 
+import contextlib
+import json
 import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from tests.faults.audit.campaign import commands, faults, operations
 from tests.faults.audit.campaign.system import JOB_PATH
@@ -107,6 +110,8 @@ class Campaign:
                 weights |= {key: weights.get(key, 0) + factor * weight for key, weight in table.items()}
         self.pool, self.fault_lock = ThreadPoolExecutor(8), threading.RLock()
         """`fault_lock` is held during a fault, and while the set of replicas or the repository changes."""
+        self.revocation_lock = threading.Lock()
+        """A device that is revoked during its key's rotation could not get the new key."""
         self.repository_path, self.restore_sources = system.directory / "repository", []
         authority_directory = system.directory / "cluster/authority"
         self.root_key_path = authority_directory / "root.key"
@@ -122,6 +127,10 @@ class Campaign:
 
     def list_target_names(self):
         return [name for name in list(self.device_batches) if not name.startswith(commands.TRAINER_PREFIX)]
+
+    def forget_hosts(self, name):
+        path = Path(self.system.device_settings[name]["provisioning_path"])
+        self.device_hosts[name] = [replica["host"] for replica in json.loads(path.read_text())["replicas"]]
 
     def start_system(self):
         system, rng = self.system, self.fork_rng(self.rng)
@@ -161,7 +170,11 @@ class Campaign:
             if rng.random() < DEVICE_FAULT_PROBABILITY:
                 self.inject_device_fault(self.fork_rng(rng))
             time.sleep(rng.uniform(0, 0.2))
-            self.run_command(self.fork_rng(rng), draw_weighted(rng, weights))
+            command_rng, draw_command = self.fork_rng(rng), draw_weighted(rng, weights)
+            with (
+                self.revocation_lock if draw_command is commands.draw_revocation else contextlib.nullcontext()
+            ):
+                self.run_command(command_rng, draw_command)
 
     def run_share_commands(self, rng):
         self.run_commands(rng, {commands.draw_share: 1, commands.draw_stop: 1}, 2)
@@ -185,6 +198,8 @@ class Campaign:
         self.system.print_progress(f"  devices: {is_online=} {count_keys} {selected_names}")
         self.system.update_devices(rng.sample(names, len(names) // 3), is_online=True)
         self.system.update_devices(selected_names, *count_keys, is_online=is_online)
+        for name in selected_names if "erase_count" in count_keys else ():
+            self.forget_hosts(name)
 
     def run_step(self, index):
         rng = self.fork_rng(self.rng)
@@ -240,15 +255,21 @@ class Campaign:
 
         system.wait_until_empty("device_converges", list_pending_devices)
         system.wait_until_empty("training_continues", list_pauses)
-        for name, status in system.read_device_statuses().items():
-            if status["served_time"] > start_time:
-                self.device_hosts[name] = hosts
-        system.run_command("rollout", "show")
+        statuses = system.read_device_statuses()
+        served_names = {name for name, status in statuses.items() if status["served_time"] > start_time}
+        self.device_hosts |= dict.fromkeys(served_names, hosts)
+
+        def list_unstopped_devices():
+            rows = system.complete_command("rollout", "devices", "--unstopped")
+            return [row for row in rows if row["name"] in served_names]
+
+        system.wait_until_empty("stop_acknowledged", list_unstopped_devices)
 
     def run_steps(self, step_count):
         self.start_system()
         for index in range(step_count):
             self.run_step(index)
         self.wait_for_convergence()
+        self.system.complete_command("rollout", "show")
         operations.verify_versions(self, self.rng)
         operations.verify_repository(self, self.rng)

@@ -130,9 +130,10 @@ class System:
         prefix = self.sandbox.build_command_prefix(self.namespaces[host])
         config_path = self.cluster_directory / name / "replica.toml"
         for key, value in self.replica_settings.items():
-            text = re.sub(rf"(?m)^{key} = .*\n", "", config_path.read_text())
-            (temporary_path := config_path.with_suffix(".tmp")).write_text(f"{key} = {value}\n{text}")
-            temporary_path.rename(config_path)
+            if (line := f"{key} = {value}\n") not in (text := config_path.read_text()):
+                temporary_path = config_path.with_suffix(".campaign")
+                temporary_path.write_text(line + re.sub(rf"(?m)^{key} = .*\n", "", text))
+                temporary_path.rename(config_path)
         with (self.directory / f"{self.cluster_directory.name}-{name}.log").open("ab") as log_file:
             self.supervisors[name] = subprocess.Popen(
                 [*prefix, self.python, "-m", "fleetgrad", "replica", "--config", config_path],
