@@ -1,6 +1,8 @@
 """Faults of replicas and of the repository. Each is a context manager that heals it on exit."""
 
 import contextlib
+import errno
+import shutil
 import signal
 
 
@@ -43,11 +45,18 @@ def kill_child_process(system, name, index):
 
 @contextlib.contextmanager
 def unmount_repository(path):
+    """A mount that returns hides whatever was written to its mount point meanwhile."""
     hidden_path = path.rename(path.with_name(f"{path.name}-unmounted"))
     try:
         yield
     finally:
-        hidden_path.rename(path)
+        while hidden_path.exists():
+            shutil.rmtree(path, ignore_errors=True)
+            try:
+                hidden_path.rename(path)
+            except OSError as error:
+                if error.errno != errno.ENOTEMPTY:
+                    raise
 
 
 def draw_fault(system, rng, repository_path):
