@@ -20,7 +20,32 @@ The audit ran a fixed schedule of 43 sequential commands, and modelled no label,
 
 The check of `--wait` counts a device as awaited only if it was served in the 5 minutes before the command. On a slow machine it therefore finds less, but nothing false.
 
-RESULTS
+## On release 0.8.0
+
+`--checkout` runs that release's replicas, commands, agent and C client. These are all runs that ended. Each names its features, and the draws changed between some of them, so a seed here does not repeat its steps.
+I previewed the seeds' procedures to choose some of those of `restores` and `membership`, so an arbitrary seed finds restore-6 and storage-7 less often.
+
+| Bug | Promise | Features, and steps | Seeds that found it | Seeds that did not |
+|---|---|---|---|---|
+| record-1 | `promotion_restores` | `promotion`, 12 | 11, 13 | 12, 14; 1 with `stops`, 20 |
+| devices-1 | `acting_policy` | `promotion`, 12 | 11, 12, 13; also 8 of `membership` | 14; 1 with `stops`, 20 |
+| limits-2 | `wait_complete` | `stops`, 10 | 22; 1 with `promotion`, 20; also 2 of `membership` | 21 |
+| restore-6 | `device_converges` | `restores`, 5 | 1, 2; also 14 of `promotion` | 2 in the first version, whose takeovers kept their hosts |
+| storage-7 | `replica_recovers` | `membership`, 7 to 12 | 6, 8 | 2, 3 |
+
+- For devices-1, I traced one violation: a rebooted device began to act on a replaced stable policy. The others have the same promise, and may have other causes.
+- For restore-6, devices did not learn a host that the takeover had changed. The original report's devices were offline during a replacement.
+- Each false `--wait` reported an earlier stop's index, and both stalled replicas logged `repairing the archive`.
+- Seed 12 also had a wrong `acting_count` during a ramp, whose cause I did not find.
+
+## On this release
+
+15 runs of 5 to 14 steps, with every feature among them, and 29 runs of CI's two seeds found one bug: [campaign-1](../bugs/restores/campaign-1-upload-recreates-the-repository.md), which loses nothing.
+That is a small sample. In the same hours, testers found wrong results of `--wait` that no seed hit.
+
+CI's seeds passed ten times each, three at once on four cores of a saturated machine, in 86 to 274 s. They also passed while the host took 44% of the CPU time, in 639 and 206 s.
+One later run ended at campaign-1, because the fault could not return the repository. It now hides whatever is at the mount point.
+Beside one other campaign they took 90 and 145 s. `make campaign-test` has three workers, so they should add 80 to 145 s to it. I did not time the whole of `.ci/run` with them.
 
 ## Failures and wrong guesses
 

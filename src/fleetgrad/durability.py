@@ -13,9 +13,9 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
-def create_directory_durably(directory: Path, mode: int = 0o700) -> None:
-    """Create `directory` and its missing parents, and flush their entries."""
+def create_directory_durably(directory: Path, mode: int = 0o700, creates_parents: bool = True) -> None:
+    """Create `directory` and, with `creates_parents`, its missing parents, and flush their entries."""
     missing_paths = [path for path in (directory, *directory.parents) if not path.is_dir()]
-    directory.mkdir(mode, parents=True, exist_ok=True)
+    directory.mkdir(mode, parents=creates_parents, exist_ok=True)
     for path in missing_paths:
         sync_path(path.parent)

@@ -126,7 +126,7 @@ class DirectoryStore:
                 writer_uid = os.fstat(file.fileno()).st_uid  # a mount may map the process's uid
                 self._inherit_access(Path(file.name), writer_uid)
                 for directory in reversed(Path(key).parents[:-1]):
-                    create_directory_durably(self._root / directory)
+                    create_directory_durably(self._root / directory, creates_parents=False)
                     self._inherit_access(self._root / directory, writer_uid)
                 file.write(data)
                 file.flush()
