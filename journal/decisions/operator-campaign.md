@@ -29,7 +29,7 @@ I previewed the seeds' procedures to choose some of those of `restores` and `mem
 |---|---|---|---|---|
 | record-1 | `promotion_restores` | `promotion`, 12 | 11, 13 | 12, 14; 1 with `stops`, 20 |
 | devices-1 | `acting_policy` | `promotion`, 12 | 11, 12, 13; also 8 of `membership` | 14; 1 with `stops`, 20 |
-| limits-2 | `wait_complete` | `stops`, 10 | 22; 1 with `promotion`, 20; also 2 of `membership` | 21 |
+| limits-2 | `wait_complete` | `stops`, 10 | 22; 1 with `promotion`, 20; also 2 of `membership` | 21, 23 |
 | restore-6 | `device_converges` | `restores`, 5 | 1, 2; also 14 of `promotion` | 2 in the first version, whose takeovers kept their hosts |
 | storage-7 | `replica_recovers` | `membership`, 7 to 12 | 6, 8 | 2, 3 |
 
