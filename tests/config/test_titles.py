@@ -95,6 +95,11 @@ def join_meter_tables(titles, header="value"):
         ("Name,Smith\nUOM: Wh", "Name,Jones\nUOM: KWH"),
         ("Readings for Smith in kWh", "Readings for Jones in Wh"),
         ("Export", "Unit,kWh", "Unit,Wh"),
+        ("Unit,kW", "Unit,W"),
+        ("Unit,kWh", "Unit,MJ"),
+        ("July 2026 kWh", "July 2026 Wh"),
+        ("Readings (kWh)", "Readings (kW)"),
+        ("Unit,kWh\nResolution (Wh),10", "Unit,Wh\nResolution (Wh),10"),
     ],
 )
 def test_joined_meter_tables_whose_titles_have_different_units_are_refused(tmp_path, titles):
@@ -110,6 +115,7 @@ def test_joined_meter_tables_whose_titles_have_different_units_are_refused(tmp_p
     [
         ("Unit,kWh", "Unit,KWH"),
         ("Name,W Smith", "Name,MJ Smith"),
+        ("Unit,kWh\nName,Jones", "Unit,kWh\nName,WH Smith"),
         ("Unit,kWh", "Unit,kWh\nRate in $/MWh"),
         ("Unit,kWh\nPeak,3 kW", "Unit,kWh\nTotal,3 MWh"),
     ],
@@ -117,6 +123,12 @@ def test_joined_meter_tables_whose_titles_have_different_units_are_refused(tmp_p
 def test_joined_meter_tables_with_one_unit_get_the_option(tmp_path, titles):
     readings = InputFiles(tmp_path).read_meters(join_meter_tables(titles), unit="kWh")
     assert readings.energy_kwh.tolist() == [[1, 2]] * 2
+
+
+@pytest.mark.parametrize("footer", ["Total (kWh): 8640", "Total MWh: 8.64", "Divide by 1000 to get kWh"])
+def test_footer_of_one_table_does_not_contradict_its_title(tmp_path, footer):
+    readings = InputFiles(tmp_path).read_meters(f"{join_meter_tables(['Unit,Wh'])}\n{footer}", unit="Wh")
+    assert readings.energy_kwh[0] == pytest.approx([0.001, 0.002])
 
 
 def test_timestamp_in_a_footer_names_no_zone_of_the_rows(tmp_path):

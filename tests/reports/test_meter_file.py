@@ -124,6 +124,18 @@ def test_services_that_follow_each_other_are_one_meter(read_text, services):
     assert (readings.names, readings.energy_kwh.tolist()) == (["01"], [[1, 1]])
 
 
+@pytest.mark.parametrize("first_row", ["11/1/26,1:00,1:59", "11/2/26,16:00,16:59"])
+@pytest.mark.parametrize("service_row", ["Service,Service 2", ""])
+def test_services_without_conflicting_readings_are_one_meter(read_text, first_row, service_row):
+    """The first export has the hour that daylight saving repeats, or a reading of the second."""
+    title = GREEN_BUTTON_TITLE.format("01")
+    rows = [
+        f"Electric usage,{t},1,0,$0\n" for t in (first_row, "10/31/26,16:00,16:59", "11/2/26,16:00,16:59")
+    ]
+    text = title + rows[0] + rows[1] + title.replace("Service,Service 1", service_row) + rows[2]
+    assert read_text(text).names == ["01"]
+
+
 def test_repeated_export_of_a_service_with_a_comma_is_one_meter(read_text):
     title = GREEN_BUTTON_TITLE.format("01").replace("Service 1", '"1, house"')
     assert read_text(f"{title}Electric usage,7/2/26,16:00,16:29,1,0,$0\n" * 2).names == ["01"]

@@ -6,6 +6,7 @@ Recorded as limits of [units-without-titles](../../decisions/units-without-title
 
 **Fix.** Units now follow the rule for zones: such text supplies nothing, but it can refuse a guess. A tariff with no energy unit is refused if the text names MWh. Meter tables with no unit are refused if a later title states another unit than the first. A quantity such as "Peak,3 kW" states none.
 The first version compared lines that differed only in a unit. A model tester passed it with two customers' names, and had it refuse "W Smith" and "MJ Smith".
+The second pooled the units of all lines, which missed `kW` against `W`, and refused one table with a total in its footer. Both comparisons now apply, only to files that repeat their header, and not to names, addresses or totals.
 
 **Limit.** Prices below 2 under "Prices in cents/kWh" are still read in the currency. Real tariffs in cents are above that.
 

@@ -100,7 +100,7 @@ def verify_repository(
     from fleetgrad.storage.history_copy import verify_pruned_history
 
     repository, skip_index = open_repository(open_store(url), read_recovery_key(recovery_key_path)), 0
-    is_restorable, successor_url = False, ""
+    is_restorable, successor_url, is_closed = False, "", repository.has_successor()
     repository.verify_copies()
     for head in repository.iterate_objects():
         skip_index = head.head_index if head.is_skip else skip_index
@@ -108,6 +108,8 @@ def verify_repository(
             is_own = link.repository_id == repository.repository_id
             is_restorable |= is_own
             successor_url = link.url if is_restorable and not is_own else ""
+    if is_closed and is_restorable and not successor_url:
+        raise repository.create_closure_error(head)
     result = {"object_count": head.sequence + 1, "head_index": head.head_index, "version": head.version}
     result |= {"epoch": head.epoch, "snapshot_count": verify_snapshots(repository)}
     has_whole_history = verify_pruned_history(repository, skip_index, head.head_index) and is_restorable

@@ -46,6 +46,8 @@ class Table:
     """The text above the header."""
     footer: str = ""
     """The text below the header that belongs to no table."""
+    is_joined: bool = False
+    """Whether a meter file repeats its header, so that `footer` has the later tables' titles."""
     unnamed_texts: frozenset[str] = frozenset()
     """The cells of the columns without a header."""
     title_rows: dict[int, dict[str, str]] = field(default_factory=dict)

@@ -12,7 +12,9 @@ import logging
 import math
 import re
 import unicodedata
+from collections import defaultdict
 from dataclasses import dataclass, field
+from itertools import filterfalse
 
 import numpy as np
 
@@ -50,10 +52,9 @@ _HEADER_FACTOR = re.compile(
     r"|\b(?:ten|hundred|thousand|million)(?:th)?s\b"
 )
 _SCALE = rf"x?{_FACTOR}|[kmx]|kilo|milli|mega|(ten|hundred|thousand|million)(th)?s?"
-_STATED_UNIT = re.compile(
-    r"(?<![/\d])(?<![/\d] )(?<!per )\b([km]?wh|(?:(?<=unit.)|(?<=uom.)|(?<=(?:it|om): ))kw)\b"
-)
-"""In a title: an energy unit that is no quantity and no denominator, or `kW` after the label of a unit."""
+_STATED_UNIT = re.compile(r"(?<![/\d])(?<![/\d] )(?<!per )\b[km]?wh\b")
+"""In a title: an energy unit that is no quantity and no denominator."""
+_UNRELATED_LINE = re.compile(r"\W*(\w+ )?(name|customer|address|total)\b")
 UNIT_SUFFIX = (
     rf"(_({_UNIT_WORD}|\d+min|in|active|consumption|import|interval|surplus|export|generation))*"
     rf"(\(\)|(_(?!credit|cost|charge)[^\W_]+)?_(per_\w+|({_ENERGY})(_(?!credit|cost|charge)\w+)?))?"
@@ -171,16 +172,28 @@ def _parse_hours(word: str) -> float | None:
     return int(match[1] or 1) * _HOURS[match[2]] if match else None
 
 
+def _list_title_units(text: str) -> dict[tuple[str, ...], set[str]]:
+    """Return the units by the other words of their line. The empty key has those that any line states."""
+    units_by_words = defaultdict[tuple[str, ...], set[str]](set)
+    for line in filterfalse(_UNRELATED_LINE.match, text.lower().splitlines()):
+        words = re.findall(r"[^\W\d_]+", line)
+        if units := {word for word in words if re.fullmatch(_ENERGY, word)}:
+            units_by_words[tuple(word for word in words if word not in units)] |= units
+            units_by_words[()].update(_STATED_UNIT.findall(line))
+    return units_by_words
+
+
 def _refuse_different_title_units(table: Table) -> None:
-    """One option cannot be right if the texts between the tables state other units than the first title."""
-    first_units, later_units = (
-        set(_STATED_UNIT.findall(text.lower())) for text in (table.title, table.footer)
-    )
-    if len(units := first_units | later_units) > 1 and not later_units <= first_units:
-        raise InputError(
-            f"{table.path}: the titles of the joined tables name different units, {sorted(units)}; "
-            "join only files with equal units, or state the unit in the header"
-        )
+    """One option cannot be right if the title of a joined table has another unit than an earlier one."""
+    first_units = _list_title_units(table.title)
+    for words, later_units in _list_title_units(table.footer).items():
+        if len(units := first_units[words] | later_units) > max(len(first_units[words]), 1) and (
+            first_units[words] or not words
+        ):
+            raise InputError(
+                f"{table.path}: the titles of the joined tables name different units, {sorted(units)}; "
+                "join only files with equal units, or state the unit in the header"
+            )
 
 
 def read_unit_factors(
@@ -205,7 +218,7 @@ def read_unit_factors(
                 unit.add_words(_split_words(text))
     is_mixed = len({math.prod(unit.factors.values()) for unit in units.values() if unit.factors}) > 1
     has_one_text = len({str(texts).casefold() for texts in units if any(texts)}) <= 1
-    if interval_hours and value and not any("energy" in unit.factors for unit in units.values()):
+    if table.is_joined and value and not any("energy" in unit.factors for unit in units.values()):
         _refuse_different_title_units(table)
     factors, is_assumed = {}, False
     for texts, unit in units.items():

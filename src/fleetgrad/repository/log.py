@@ -180,6 +180,11 @@ class Repository:
     def has_successor(self) -> bool:
         return self.store.has_object(_SUCCESSOR_KEY)
 
+    def create_closure_error(self, head: LogObject) -> DamagedRepositoryError:
+        """Return the error for a log that ends at `head` without a move, despite `has_successor`."""
+        problem = "is missing, and with it the move of the log"
+        return DamagedRepositoryError(self.url, format_key(head.sequence + 1), problem)
+
     def read_successor(self) -> RepositoryLink | None:
         return self._read_link(_SUCCESSOR_KEY)
 

@@ -372,6 +372,8 @@ def test_repository_that_lost_its_closure_and_witness_names_its_successor(cluste
         max(read_files(Path(old_url, name))).unlink()
     with pytest.raises(InputError, match=f"moved to repository={cluster.root / 'new'}, which is readable"):
         cluster.restore_source(old_url, "--take-over")
+    with pytest.raises(RepositoryError, match="is missing, and with it the move"):
+        cluster.verify_repository(old_url)
 
 
 @pytest.mark.parametrize("key", ["first-fence", "successor"])

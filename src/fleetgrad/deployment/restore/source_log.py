@@ -12,7 +12,7 @@ from fleetgrad.errors import InputError
 from fleetgrad.repository.errors import DamagedRepositoryError, RepositoryError
 from fleetgrad.repository.forks import ForkRecord, read_fork_records
 from fleetgrad.repository.log import Repository, check_repository_id
-from fleetgrad.repository.objects import Deployment, LogObject, format_key
+from fleetgrad.repository.objects import Deployment, LogObject
 from fleetgrad.repository.stores import open_store
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.repository_download import download_log
@@ -97,8 +97,7 @@ class SourceLog:
             head = self._download_repository(repository := keys.open_repository(link, archive.state))
         assert repository is not None
         if repository.repository_id in self._closed_ids:
-            key = format_key(head.sequence + 1)
-            raise DamagedRepositoryError(repository.url, key, "is missing, and with it the move of the log")
+            raise repository.create_closure_error(head)
         self.repository = repository
         closure = find_required_closure(archive, head.head_index)
         if closure and closure.link.repository_id not in self._repositories:

@@ -1,6 +1,7 @@
 """The lines of a meter file that are not readings: footers, and the titles and headers of joined tables."""
 
 import re
+from dataclasses import replace
 
 import polars as pl
 
@@ -28,8 +29,8 @@ def create_row_filter(sample: pl.DataFrame, roles: Roles) -> pl.Expr | None:
     return is_row if len(sample.filter(is_row)) < len(sample) else None
 
 
-def read_outside_text(rows: pl.LazyFrame, header: Table, names: list[str], roles: Roles) -> str:
-    """Return the distinct titles and footers, and refuse a header that differs from the first.
+def read_outside_text(rows: pl.LazyFrame, header: Table, names: list[str], roles: Roles) -> Table:
+    """Return `header` with the distinct later titles and footers. Refuse a header that differs from it.
 
     `rows` has `#line` and the cells of each line below `header`, whose fields have the `names`.
     """
@@ -42,6 +43,7 @@ def read_outside_text(rows: pl.LazyFrame, header: Table, names: list[str], roles
     rows = rows.group_by(cells).agg(pl.col("#line").min()).select("#line", cells.fill_null(""))
     for line_number, *texts in rows.sort("#line").collect(engine="streaming").iter_rows():
         if (row_names := list(map(normalize_name, texts))) == [*names, ""]:
+            header = replace(header, is_joined=True)
             continue
         lines.append(header.delimiter.join(filter(None, texts)))
         parts = set(map(normalize_name, re.split(f"[{DELIMITERS}]", lines[-1])))
@@ -51,4 +53,4 @@ def read_outside_text(rows: pl.LazyFrame, header: Table, names: list[str], roles
                 f"{header.path}, line {line_number}: the header differs from the first table's; "
                 "join only files with equal columns, delimiters, time zones and units"
             )
-    return "\n".join(lines)
+    return replace(header, footer="\n".join(lines))

@@ -7,7 +7,7 @@ cell readers see only the first row of each code, so no Python call is made and 
 import re
 from contextlib import suppress
 from dataclasses import replace
-from functools import reduce
+from functools import partial, reduce
 from itertools import islice
 from pathlib import Path
 from typing import Any
@@ -91,7 +91,7 @@ class _MeterFile:
     def __init__(self, path: Path, user_format: MeterFormat, quote: str | None) -> None:
         with open_text(path, MAX_FILE_BYTES) as file:
             lines, line_end = list(islice(file, MAX_HEADER_LINE)), "\r" if file.newlines == "\r" else "\n"
-        self.format = complete_format(user_format, lines)
+        self.path, self.format = path, complete_format(user_format, lines)
         self._header, names, line_count = find_header(path, lines, *METER_SCHEMA.describe_header(self.format))
         self.roles = METER_SCHEMA.assign_roles(self._header, self.format)
         METER_SCHEMA.refuse_rows_above_header(self._header, self.roles)
@@ -131,8 +131,7 @@ class _MeterFile:
             row_count = cells.select(pl.len()).collect(engine="streaming").item()
             if self.batches and row_count > sum(map(len, self.batches)):  # a line has no reading
                 numbered_cells = cells.with_row_index("#line", line_count + 1)
-                footer = read_outside_text(numbered_cells, self._header, names, self.roles)
-                self._header = replace(self._header, footer=footer)
+                self._header = read_outside_text(numbered_cells, self._header, names, self.roles)
         except pl.exceptions.PolarsError as error:
             cause = str(error).splitlines()[0][:200]
             raise InputError(f"{path}: expected UTF-8, and quotes around whole values ({cause})") from error
@@ -352,23 +351,33 @@ def _add_exports(net_kwh: FloatArray, export_kwh: FloatArray) -> dict[int, tuple
     }
 
 
-def _name_services(file: _MeterFile, texts: list[str], interval_indexes: IntArray) -> list[str]:
-    """Return `account/service` for an account with simultaneous services, and otherwise only the account."""
-    parts = [text.partition(_SERVICE_SEPARATOR)[::2] for text in texts]
-    accounts = [account for account, _ in parts]
-    if len(set(accounts)) == len(set(parts)):
-        return accounts
-    indexes = {"text": file.expand_values("#meter", np.arange(len(texts)))}
-    indexes["interval"] = file.expand_values("#time", interval_indexes)
-    limits = {"first": pl.min("interval"), "last": pl.max("interval")}
-    spans = pl.concat(batch.with_columns(**indexes).group_by("text").agg(**limits) for batch in file.batches)
-    spans = spans.group_by("text").agg(pl.min("first"), pl.max("last")).sort("first")
-    last_intervals, split_accounts = dict[str, int](), set[str]()
-    for index, first, last in spans.iter_rows():
-        if first <= last_intervals.get(account := accounts[index], -1):
-            split_accounts.add(account)
-        last_intervals[account] = last
-    return [f"{a}/{service}" if service and a in split_accounts else a for a, service in parts]
+def _fill_channels(
+    file: _MeterFile, texts: list[str], starts: FloatArray, interval_indexes: IntArray, seconds: float
+) -> tuple[list[str], FloatArray, dict[str, int]]:
+    """Return (the distinct `texts`, their readings, by name the first row that another contradicts).
+
+    The readings have the shape (1, or 2 with exports; names; starts).
+    """
+    names, meter_indexes = np.unique(np.array(texts, object), return_inverse=True)
+    if (size := len(names) * len(starts)) > MAX_READING_COUNT:
+        problem = f"{len(names)} meters by {len(starts)} intervals exceed {MAX_READING_COUNT}"
+        raise InputError(f"{file.path}: {problem}")
+    energy, is_export = file.parse_net_energies(seconds)
+    offsets = (meter_indexes * len(starts), interval_indexes, is_export * size)
+    cell = reduce(pl.Expr.add, map(file.expand_values, _GROUPS, offsets))
+    channels, is_exact = np.full(size * (1 + is_export.any()), np.nan, np.float32), ~np.isnan(starts)
+    map_in_threads(lambda batch: channels.put(*batch.select(cell=cell, energy=energy)), file.batches)
+    first_rows, conflicts = np.cumsum([0, *map(len, file.batches)]), dict[str, int]()
+    has_shared_cells = np.count_nonzero(np.isfinite(channels)) < first_rows[-1]
+    for first_row, batch in zip(first_rows, file.batches if has_shared_cells else (), strict=False):
+        cells, energies = map(np.asarray, batch.select(cell=cell, energy=energy))
+        rows = np.flatnonzero(channels.take(cells) != energies)
+        rows = rows[is_exact[cells[rows] % len(starts)]]
+        indexes, row_indexes = np.unique(cells[rows] % size // len(starts), return_index=True)
+        conflicts = (
+            dict(zip(names[indexes], (first_row + rows[row_indexes]).tolist(), strict=True)) | conflicts
+        )
+    return names.tolist(), channels.reshape(-1, len(names), len(starts))[..., : is_exact.sum()], conflicts
 
 
 def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> MeterReadings:
@@ -383,25 +392,22 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
     # A leading apostrophe keeps a spreadsheet from rounding a long ID.
     if "" in (texts := [text.removeprefix("'") for text in meters.columns[file.roles["meter"]]]):
         raise meters.create_error(texts.index(""), file.roles["meter"], "expected the meter in every row")
-    names, meter_indexes = np.unique(
-        np.array(_name_services(file, texts, interval_indexes), object), return_inverse=True
+    parts = [text.partition(_SERVICE_SEPARATOR)[::2] for text in texts]
+    fill_channels = partial(
+        _fill_channels, file, starts=starts, interval_indexes=interval_indexes, seconds=seconds
     )
-    if (size := len(names) * len(starts)) > MAX_READING_COUNT:
-        raise InputError(f"{path}: {len(names)} meters by {len(starts)} intervals exceed {MAX_READING_COUNT}")
-    energy, is_export = file.parse_net_energies(seconds)
-    offsets = (meter_indexes * len(starts), interval_indexes, is_export * size)
-    cell = reduce(pl.Expr.add, map(file.expand_values, _GROUPS, offsets))
-    channels, is_exact = np.full(size * (1 + is_export.any()), np.nan, np.float32), ~np.isnan(starts)
-    map_in_threads(lambda batch: channels.put(*batch.select(cell=cell, energy=energy)), file.batches)
-    first_rows = np.cumsum([0, *map(len, file.batches)])
-    has_shared_cells = np.count_nonzero(np.isfinite(channels)) < first_rows[-1]
-    for first_row, batch in zip(first_rows, file.batches if has_shared_cells else (), strict=False):
-        cells, energies = map(np.asarray, batch.select(cell=cell, energy=energy))
-        rows = np.flatnonzero(channels.take(cells) != energies)
-        for row in (first_row + rows[is_exact[cells[rows] % len(starts)]]).tolist():
-            problem = "another row has a different reading for this meter and interval; keep one channel"
-            raise file.create_row_error(row, f"{problem} with `select` in the --format file")
-    net_kwh, *exports = channels.reshape(-1, len(names), len(starts))[..., : is_exact.sum()]
+    names, channels, conflicts = fill_channels([account for account, _ in parts])
+    if any(service and account in conflicts for account, service in parts):  # only then are services meters
+        names, channels, conflicts = fill_channels(
+            [
+                f"{account}/{service}" if service and account in conflicts else account
+                for account, service in parts
+            ]
+        )
+    if conflicts:
+        problem = "another row has a different reading for this meter and interval; keep one channel"
+        raise file.create_row_error(min(conflicts.values()), f"{problem} with `select` in the --format file")
+    (net_kwh, *exports), is_exact = channels, ~np.isnan(starts)
     ambiguous_readings = _add_exports(net_kwh, exports[0]) if exports else {}
     error_codes: dict[int, FloatArray] = {}
     if file.error_code_kwh is not None:
@@ -409,7 +415,7 @@ def read_meter_file(path: Path, time_zone: str, file_format: MeterFormat) -> Met
         error_codes = {i: np.full(counts[i], file.error_code_kwh) for i in np.flatnonzero(counts).tolist()}
         net_kwh[is_code] = np.nan
     readings = screen_readings(
-        MeterReadings(names.tolist(), starts[is_exact], seconds, net_kwh, error_codes, ambiguous_readings),
+        MeterReadings(names, starts[is_exact], seconds, net_kwh, error_codes, ambiguous_readings),
         has_only_starts=intervals.ends is None,
     )
     if file.format.import_sign is None:
