@@ -120,3 +120,51 @@ No generated device was served an outdated version, in 128,000,000 requests. The
 3. Do devices that need long catch-ups, an enrolment beside online devices, or a power loss during bulk writes break a promise?
 
 They need the same five replicas, one machine for the operator and the repository, and three for the generator.
+
+## The third cluster
+
+A model tester ran it, and wrote this section.
+
+**Method.** One cluster, 65 core-hours, at 3c68b166, with the replicas, sites and round trips above. Six 8-core machines ran 36 generator processes, and 1,500 real agents ran beside the operator.
+All were AMD EPYC (family 25, model 17). A Python loop took 90, 94, 55, 58 and 56 ms on the five replicas, and their hosts took 0.7, 2.1, 1.0, 1.2 and 0.7 of 8 cores on average, and up to 2.8. **So this cluster was slow and uneven, like the second.**
+The generator was that of `bench scale`, extended to record leases by label and to download after a rollback, as an agent does. One device had another spelling of each of the first 100 stopped labels' values.
+From the takeover on, the replicas' data was on a loop device, so that a power loss could drop unsynced writes. Each figure is one run.
+
+| Case | Requests a second | Fetch p50; p99, s | Refusals | A stop by label: commit; exit, s | The work itself |
+|---|---|---|---|---|---|
+| Undisturbed | 21,000 | 0.11; 0.36 | None | 0.9; 2.3 | Enrolling 10,000,000 took 309 s |
+| Revoking 1,250,000 by label | 33,000 | 0.14; 1.2 | 41,817 `CATCHING_UP`, 3.2% | 2.5 to 3.3; 4.9 to 6.1, both with 1.5 s of my error | 41 s; the first after 2.5 |
+| Beside a takeover | 32,000 | 0.12; 0.5 | | 0.9 to 2.1; 2.3 to 4.9 | 99 s; the quorum 9 s after the start |
+| The first minute after it | 166,000, of which 79,000 answered | **7.1; 16** | 117,868 `NO_QUORUM` before the quorum | Six at once: 2.6 to 3.5, then 1.0 to 1.4; **11 to 22**, and 3.6 from 50 s on | One revocation 4.0 s. 2,441 by label: all committed in 21 s, exit after 66 |
+| The second minute | 171,000; 104,000 | **6.8; 12** | None | 1.1 to 1.3; 2.8 to 3.2 | From the quorum: a label query after 76 s, counts after 115 s. The p50 was 0.16 s after 160 s, and the first version came after 155 s |
+| Enrolling 1,000,000, with a share of 0 | 36,000 | 0.31; 1.8 | 167,021 `CATCHING_UP`, 5.9% | | 89 s. Requests did not rise, so full-2 is gone |
+| Revoking 1,000,000 from a shuffled file | 26,000 | 0.12; 0.39 | No `CATCHING_UP` | 0.8 to 1.3; 1.6 to 2.7 | 58 s; the first after 9.4 |
+| A storm without the leader's site, of devices that know no round trip | 512,000 at first; at most 159,000 answered | 0.54; 8.9 | Millions dropped, hardly any refused | 0.9 to 1.3; 2.1 to 2.9 | 50% served in 74 s, **61% in 90 to 180 s, 87% in 220 s** |
+| The same, of devices that restored their round trip | 616,000; 136,000 | 0.47; 8.5 | The same | 1.1 to 1.5; 2.3 to 2.9 | 50% in 58 s, 60% in 70 s, **86% in 210 s** |
+| The first minute after a power loss of all five, during an enrolment and a revocation; two started 40 s late | 107,000; 50,000 | **4.1; 32** | 95,263 `CATCHING_UP`, 32,215 `NO_QUORUM` | 1.9 to 2.0; 2.3 to 4.4. One in flight took 16.5 | The quorum after 14 s, counts after 21, a version after 57. The revocation exited with 0. The enrolment exited with 1, and its repetition completed it in 97 s |
+
+**No answer was wrong, except one count** (release-1), in 128,000,000 requests.
+
+- No version was outdated, and only revoked devices were refused as revoked. The served digests equal the log's; the last of 51 was committed after I had copied the log.
+- Each of 82 successful stops by label covered every spelling, and no request that was sent after a stop's commit got a lease. The takeover kept the 11 stops that were confirmed during it, and the 6 after the fence exited with 1.
+- After the power loss, all five archives had the same 12,504,600 devices, and exactly the 2,877,467 expected revocations. `agents list --revoked` listed exactly the 1,250,000, in 138 s.
+- 3,151 counts by label and 19 of `acting_count` were exact, and `unstopped_count` covered the generator's acting devices in 26 of 26 readings. `fleetgrad check` found no violation in 30,351 requests of 1,837 agents.
+
+**What breaks first** is the first contact of a device with a worker, whenever millions make one at once.
+
+- **scale-3 remains.** The exit of a stop during a revocation improved a little, from 6 to 9 s to about 4 without my error. `CATCHING_UP` did not: it came mostly from the replica with 2.4 cores of steal, and from every replica during an enrolment.
+  The time after a restore was worse than before: an overload of 150 s. No core was idle, the gateways got 2.5 to 3 of the 5 that they wanted, and the two replicas that I checked each dropped over 1,000,000 first contacts. Timeouts then multiplied the load by eight. The runs are not comparable, because these devices also downloaded, and the disks differed.
+- **The table of session keys stays mostly empty under load.** Its deriver pauses while a worker is over 20% busy, which a worker with 3,000,000 online mostly was. 13 minutes after the enrolment, the tables had 31% to 63% of the keys, and 10 minutes after the restore 23% to 44%. So most first contacts of both storms cost an X25519 exchange.
+- **In a storm, three replicas admit 25,000 to 38,000 devices a second,** with all gateways busy, so 3,000,000 need at least 80 s. The generator offered four times what they answered.
+  **After the first minute, the devices' backoff is the limit.** Without a round trip, a device's timeouts are 4, 12, 36 and 108 s, and only the short backoff between them has jitter. The devices returned in waves, and the replicas served no new device from 50 to 60 s and from 90 to 180 s.
+  With a round trip, the replicas were below their capacity from 70 s on. A tenth of those devices wait 20 to 1,200 s for each timeout. Two and three rounds paused.
+- **`--wait` is slow to succeed.** A stop of one label stood at 93.6% after 353 s, when 98% of its connected devices had stopped, because it counts those that left in the last 10 minutes. After a restore and a revocation, it counts none as stopped (stop-16).
+
+Long catch-ups were not run: the cluster had only 50 versions. No `--wait` ran until its success.
+
+**My errors.**
+
+- Until after the first revocation, no process had cached bytecode, which added 1.5 s to each command.
+- A revoked generated device repeats a refused request at other replicas, where an agent waits an hour. That raised the load by half after the first revocation.
+- The generator's timers were up to 8 s late in a storm's first 10 s, because every device is due at once, and up to 6 s on the slowest machine afterwards. Generated devices do not update their round trip, and do not poll before their first download.
+- The enrolment of 1,000,000 began in the last 20 s of the restore's overload, which its row omits.

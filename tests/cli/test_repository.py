@@ -55,7 +55,7 @@ def test_default_repository_outlives_its_cluster_and_holds_no_secret(tmp_path):
         verify_repository(url, key_path)
 
 
-@pytest.mark.parametrize("write_count", range(5))
+@pytest.mark.parametrize("write_count", range(6))
 def test_interrupted_creation_is_repeated_with_the_same_url(tmp_path, monkeypatch, write_count):
     def create_object(store, key, data, create=DirectoryStore.create_object):
         is_created = create(store, key, data)
@@ -71,7 +71,7 @@ def test_interrupted_creation_is_repeated_with_the_same_url(tmp_path, monkeypatc
         initialize_cluster(directory, "--repository", url)
     shutil.rmtree(tmp_path / "files")
     (tmp_path / "at-kill").rename(tmp_path / "files")
-    assert directory.exists() == (write_count >= 3)
+    assert directory.exists() == (write_count >= 4)
     if not directory.exists():
         with pytest.raises(InputError, match="scheme"):
             initialize_cluster(directory, "--repository", "gs://bucket")

@@ -189,8 +189,9 @@ def summarize_rollout(
             for hashes in view.permissions.list_label_hashes(rows)
         )
         chunk_group_counts = _count_policy_groups(view, rows, states) if stable_policy else 0
+        lacks_report = view.records["report_index"][rows] == 0  # a merge writes it after the release
         values = np.maximum(view.records["release"][rows], MIN_ROLLOUT_RELEASE - 1)
-        values = np.maximum(values, np.uint32(_NO_RELEASE) * (view.records["report_index"][rows] == 0))
+        values = np.maximum(values, np.uint32(_NO_RELEASE) * lacks_report)
         values, counts = np.unique(values[kinds != _OMITTED_KIND], return_counts=True)
         chunk_stop_counts = count_devices(view, rows, states, selection, contact_time) if has_stop else {}
         with lock:
