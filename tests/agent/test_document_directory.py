@@ -1,6 +1,9 @@
+import errno
+import os
 import pickle
 
 from fleetgrad.agent.document_directory import DocumentDirectory
+from fleetgrad.agent.store import FileStore
 
 
 def test_copy_in_another_process_keeps_its_state_and_writes(tmp_path):
@@ -10,3 +13,19 @@ def test_copy_in_another_process_keeps_its_state_and_writes(tmp_path):
     copy = pickle.loads(pickle.dumps(directory))
     assert copy.has_failed and copy.write_document("name", {"value": 1})
     assert directory.read_document("name", dict) == {"value": 1}
+
+
+def test_document_on_a_disk_that_fails_every_call_is_not_deleted(tmp_path, monkeypatch):
+    """batch-1: the disk may work again after a restart."""
+    directory = DocumentDirectory(tmp_path)
+    directory.write_document("name", {"id": "a"})
+
+    def raise_error(*_, **__):
+        raise OSError(errno.EIO, "Input/output error")
+
+    with monkeypatch.context() as patch:
+        for owner, name in ((os, "stat"), (FileStore, "read"), (FileStore, "write")):
+            patch.setattr(owner, name, raise_error)
+        is_deleted = directory.delete_document("name", "a")
+    assert not is_deleted
+    assert directory.delete_document("name", "a") and directory.delete_document("absent", "a")

@@ -1,6 +1,5 @@
 """Storage for a control loop, which no disk failure may interrupt or block."""
 
-import os
 import threading
 from collections.abc import Callable
 from pathlib import Path
@@ -13,6 +12,15 @@ _WRITE_TIMEOUT_SECONDS = 10.0
 
 Value = TypeVar("Value")
 logger = get_logger(__name__)
+
+
+def _is_absent(path: Path) -> bool:
+    """Any other error, such as EIO, proves nothing."""
+    try:
+        path.stat()
+    except OSError as error:
+        return isinstance(error, FileNotFoundError | NotADirectoryError)
+    return False
 
 
 class DocumentDirectory:
@@ -53,7 +61,7 @@ class DocumentDirectory:
         with self._lock:
             has_pending_write = self._writer is not None
         is_absent = not has_pending_write and (
-            not os.path.exists(self._directory / name)
+            _is_absent(self._directory / name)
             or self.read_document(name, lambda document: document["id"] != document_id)
         )
         return is_absent or self.write_document(name, {})
