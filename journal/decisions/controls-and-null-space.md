@@ -56,7 +56,7 @@ Until those rows arrive, a right and a wrong simulator have the same rows, so no
 Slow `freezer`, whose simulator is mostly right, is not rolled back: 10.87 after 2.5 hours, against 10.95 on 0.8.0. Right simulators under `exaggeration`, `veto` and `sign_flip` had no alert and no rollback.
 After the return, the correction fell to 0.86 on the rows of version 0, and the simulator's 2% of each step took attacked `kiln` to -5.9 again. So at a long lag, an overruled simulator has no part. Two seeds then had at least -0.04 and -0.47 from hour 1.
 
-There is no rollback at a short lag. The pause would last 10 minutes, which is as long as the recovery takes.
+The rollback is limited to eight lags after the first version ([learner-9](../bugs/learning/learner-9-return-on-ordinary-links.md)). There is none at a short lag. The pause would last 10 minutes, which is as long as the recovery takes.
 
 | Evidence that was not used | Why |
 |---|---|

@@ -7,10 +7,8 @@ import pytest
 
 from fleetgrad.config.learning import LearningConfig, PolicyConfig
 from fleetgrad.config.scenario import load_scenario
-from fleetgrad.learning.defence.displacements import ANCHOR_PERIODS
 from fleetgrad.learning.defence.majority import MAX_QUIET_CORRECTION, decode_majority_state
 from fleetgrad.learning.factory import create_basis
-from fleetgrad.learning.learner import _UNDONE_ANCHOR_PERIOD
 from fleetgrad.learning.modes import MemberBudget, TrustedMode
 from fleetgrad.learning.optimizer.state import decode_optimizer_state, encode_optimizer_state
 from fleetgrad.learning.simulator import Simulator
@@ -96,8 +94,16 @@ def test_second_return_needs_an_operator():
     assert train_until_rollback(fleet, 3 * LONG_LAG, lag=LONG_LAG)[-1].requires_operator
 
 
-def test_replicas_keep_the_version_to_which_the_learner_returns():
-    assert _UNDONE_ANCHOR_PERIOD in ANCHOR_PERIODS
+@pytest.mark.slow
+def test_late_overruling_at_a_long_lag_undoes_nothing():
+    """learner-9. On ordinary links, the median lag exceeds 4 in some rounds."""
+    fleet = Fleet(GroupedTask())
+    fleet.train_policy(45)
+    fleet.task = GroupedTask(EXAGGERATED_GAINS)
+    fleet.restart_learner()
+    results = train_until_rollback(fleet, 12, lag=5)
+    assert not any(result.pause_reason for result in results)
+    assert results[-1].diagnostics["simulator_correction"] > MAX_QUIET_CORRECTION
 
 
 @pytest.mark.slow

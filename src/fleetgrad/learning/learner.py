@@ -22,7 +22,6 @@ from fleetgrad.learning.defence.aggregate import (
 from fleetgrad.learning.defence.concentration import RULE_NAME
 from fleetgrad.learning.defence.coverage import compute_separability
 from fleetgrad.learning.defence.device_history import DeviceAverages, encode_device_history
-from fleetgrad.learning.defence.displacements import get_anchor_version
 from fleetgrad.learning.defence.group_dissent import (
     GroupDissent,
     compute_vote_limit,
@@ -67,8 +66,8 @@ Rows count with their tail weights. The majority's direction has `TailWeights.st
 _MAX_MAJORITY_STEP_FRACTION = 0.5
 """Of `step_size`. Longer steps along the majority's direction oscillate."""
 _MAX_VOTER_COUNT = 256
-_UNDONE_ANCHOR_PERIOD = 128
-"""One of ANCHOR_PERIODS, so replicas keep its version. It exceeds twice the default `max_version_lag`."""
+_MAX_UNDONE_LAG_COUNT = 8
+"""A simulator that is overruled over this many lags after its first step had the fleet's consent."""
 _MIN_CURVATURE = 0.01
 """The steps that precede any feedback add up to at most a Newton step at this curvature."""
 
@@ -483,13 +482,17 @@ def _has_unconfirmed_steps(
     scales: FloatArray,
     majority: MajorityState,
 ) -> bool:
-    """Return True if this round overrules a simulator that has taken many steps before their rows arrived.
+    """Return True if this round overrules a simulator whose first steps came before their rows.
 
     Those steps stay only if the honest median provably favours the change. Adversaries cannot raise the
     correction of a right simulator, so they cannot cause this either.
     """
     is_overruled = reference.majority.correction <= MAX_QUIET_CORRECTION < majority.correction
     if not (is_overruled and comparison.has_controls and reference.context.is_state_extensible):
+        return False
+    version = reference.context.parent_version
+    lag = version - find_median_version(batch.base_versions)
+    if version - reference.check.state.first_consecutive_version > _MAX_UNDONE_LAG_COUNT * lag:
         return False
     assert batch.whitened_rows is not None
     projections = batch.whitened_rows @ reference.displacements[0] * scales
@@ -498,7 +501,7 @@ def _has_unconfirmed_steps(
 
 def _undo_unconfirmed_steps(reference: Reference, result: StepResult) -> StepResult:
     state, version = reference.check.state, reference.context.parent_version
-    target = get_anchor_version(state.first_consecutive_version, version, _UNDONE_ANCHOR_PERIOD)
+    target = state.first_consecutive_version
     state = state._replace(
         trusted_version=target,
         safe_version=version + 1,
