@@ -244,3 +244,20 @@ def test_stop_in_the_peak_of_only_the_acting_group_makes_the_peak_unreliable():
         (None, None), np.full(5000, 0.05), np.arange(5000) < 490, 40, {16: 2, 40: 1.98}
     )
     assert (metrics["fleet_peak_kw"].is_reliable, metrics["energy_kwh"].is_reliable) == (False, True)
+
+
+def test_stop_in_the_peak_that_the_baseline_reveals_makes_the_peak_unreliable():
+    """savings-4: by chance, the acting homes use more in the morning, so their raw peak is at hour 79."""
+    names, starts = [f"d{index}" for index in range(2000)], STARTS[:168]
+    rng, is_acting, is_stopped = np.random.default_rng(0), np.arange(2000) % 20 == 0, np.arange(2000) < 190
+    history = {name: [Change(0, False, 0)] for name in names}
+    for name, acts, stops in zip(names, is_acting.tolist(), is_stopped, strict=True):
+        history[name].append(arm := Change(starts[71], acts, 0.05))
+        history[name] += [Change(starts[135], False, 0), arm._replace(unix_time=starts[139])] * int(stops)
+    offsets = rng.uniform(-1, 1, 2000) + 0.3 * is_acting
+    energies = rng.normal(3, 0.02, (2000, 168)) + np.outer(offsets, np.arange(168) % 24 == 7)
+    energies[:, 79] += 3 - is_acting
+    energies[:, 137] += 2.95 - (is_acting & ~is_stopped)
+    experiment = find_experiment(history, names, starts[0], STARTS[168])
+    readings = MeterReadings(names, starts, 3600, energies.astype(np.float32))
+    assert not create_report(readings, experiment, UTC, None, None).metrics["fleet_peak_kw"].is_reliable

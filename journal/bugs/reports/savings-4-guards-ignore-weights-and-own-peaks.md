@@ -10,5 +10,6 @@ A model tester of that fix found both. Release 0.8.0 has neither guard.
 **Cause.** The estimates weight a meter by its inverse probability, and take each group's maximum. The guards counted meters, at the peak of both groups together.
 
 **Fix.** Every share of departed, stopped or unmetered devices has the estimate's weights. The peak's guard covers both groups' peaks and the common one.
+My first version took a group's peak from its raw means, and a second tester showed that the estimate, which uses the baseline, can choose another. The estimate now names its interval.
 
 **Tests.** `test_stopped_devices_count_with_their_weight_in_the_estimate` and `test_stop_in_the_peak_of_only_the_acting_group_makes_the_peak_unreliable` in tests/reports/test_event_targets.py.

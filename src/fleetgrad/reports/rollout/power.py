@@ -100,8 +100,10 @@ class MeterPower:
 
         return np.concatenate(self._map_meter_blocks(sum_block))
 
-    def estimate_peak(self, profiles: FloatArray, hours: IntArray, meter_weights: FloatArray) -> Estimate:
-        """Estimate the highest interval's mean. Each is regressed on the meters' `profiles` in its hour."""
+    def estimate_peak(
+        self, profiles: FloatArray, hours: IntArray, meter_weights: FloatArray
+    ) -> tuple[Estimate, int]:
+        """Return the highest interval's (mean, index). Each is regressed on the `profiles` of its hour."""
         hourly_profiles = np.ascontiguousarray(profiles.T)
 
         def estimate_intervals(indexes: IntArray) -> ArmMeans:
@@ -115,4 +117,4 @@ class MeterPower:
         blocks = self._split_indexes(np.arange(len(self.intervals)))
         values, errors = np.hstack(map_in_threads(compute_values_and_errors, blocks))
         is_candidate = values + _PEAK_CANDIDATE_STANDARD_ERRORS * errors >= values.max()
-        return estimate_intervals(np.flatnonzero(is_candidate)).estimate_maximum()
+        return estimate_intervals(np.flatnonzero(is_candidate)).estimate_maximum(), int(values.argmax())

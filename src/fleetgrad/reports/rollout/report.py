@@ -131,7 +131,7 @@ def _estimate_effects(
     is_peak = np.arange(len(hours)) == np.average(interval_means, axis=0, weights=arm_sizes).argmax()
     weights = np.array([*columns.values(), is_peak], np.float32).T
     covariates = profiles @ ((hours == _HOURS[:, None]).astype(np.float32) @ weights)
-    outcomes, estimates = np.empty_like(covariates), []
+    outcomes, estimates, peak_indexes = np.empty_like(covariates), [], {int(is_peak.argmax())}
     for (is_member, _), arm_power, means in zip(arms, arm_powers, interval_means, strict=True):
         outcomes[is_member] = arm_power.compute_weighted_sums(weights, means)
     if is_called is not None:
@@ -143,10 +143,10 @@ def _estimate_effects(
     for (is_member, probabilities), arm_power in zip(arms, arm_powers, strict=True):
         meter_weights = 1 / probabilities[is_member]
         sums = estimate_arm_means(outcomes[is_member, :-1], covariates[is_member, :-1], meter_weights)
-        peak = arm_power.estimate_peak(profiles[is_member], hours, meter_weights)
+        peak, peak_index = arm_power.estimate_peak(profiles[is_member], hours, meter_weights)
+        peak_indexes.add(peak_index)
         estimates.append([*sums.estimate_columns(), peak])
     all_margins = compute_permutation_margins(outcomes, covariates, meters.is_acting, meters.fractions)
-    peak_indexes = {int(values.argmax()) for values in (is_peak, *interval_means)}  # each group has its own
     peak_weights = [(np.arange(len(hours)) == index).astype(np.float32) for index in peak_indexes]
     all_weights = [*([column] for column in weights.T[:-1]), peak_weights]
     acting_share, effects = meters.is_acting.mean(), []
