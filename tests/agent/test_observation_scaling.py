@@ -69,3 +69,13 @@ def test_scaling_without_provisioned_values_is_an_error():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="t-clients-3: the file lacks the scaling")
 def test_unscaled_observations_are_refused_without_a_provisioned_scaling():
     assert create_actor((), ()).select_action(POLICY, UNSCALED_OBSERVATION) is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="t-clients-3: only the source has the scaling")
+def test_actor_whose_source_the_runtime_lacks_applies_the_scaling(tmp_path):
+    replicas = (replace(IDENTITY.replicas[0], host="127.0.0.1"),)
+    identity = replace(
+        IDENTITY, spec=SPEC, replicas=replicas, observation_offset=OFFSETS, observation_scale=SCALES
+    )
+    with AgentRuntime(identity, tmp_path / "state", BASIS, None):
+        assert Actor(BASIS, 0).select_action(POLICY, UNSCALED_OBSERVATION) == get_deployed_action(POLICY)

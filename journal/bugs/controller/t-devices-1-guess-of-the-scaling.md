@@ -7,3 +7,4 @@
 - **Rejected:** an `InputError` without `is_scaled`, which was the second version. Firmware that scales and firmware that does not make the same calls, so only an error is safe for both. But the manual of 0.8.0 says that observations "must match the job's environment", and that the policy sees them scaled. A program that follows it must keep working, and the error ended its control loop.
 - **Cost:** firmware that found the scaling in an export and applies it must add `is_scaled=True` once it has both the new package and a new file. Otherwise it scales twice, with no error. The changelog has that step.
 - **Test:** `test_provisioned_scaling_applies_by_default` and `test_firmware_that_scales_keeps_acting` in `tests/agent/test_observation_scaling.py`.
+- **Open:** a model tester measured a return of -6.69 instead of -1.40 for firmware that scales twice. It also found that `Actor` gets no scaling if the runtime has no source, or a wrapper. The fix to try is to carry the scaling in `Policy`.
