@@ -160,3 +160,11 @@ def test_step_at_a_long_lag_works_with_the_fewest_controls(monkeypatch):
     fleet = Fleet(GroupedTask())
     fleet.train_policy(10, lag=6)
     assert fleet.context.parent_version == 10 and fleet.evaluate_gain() > 0.5
+
+
+def test_dissent_of_a_single_row_runs_no_controls(monkeypatch):
+    fleet = Fleet(GroupedTask())
+    batch = fleet.collect_batch().select_rows(np.arange(40) == 0)
+    batch = replace(batch, gradients=-batch.gradients, adversary_bound=0)
+    monkeypatch.delattr(Simulator, "draw_control_batches")
+    assert fleet.learner.compute_step(fleet.context, batch).diagnostics["simulator_correction"] > 0

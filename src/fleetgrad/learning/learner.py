@@ -66,6 +66,8 @@ Rows count with their tail weights. The majority's direction has `TailWeights.st
 _MAX_MAJORITY_STEP_FRACTION = 0.5
 """Of `step_size`. Longer steps along the majority's direction oscillate."""
 _MAX_VOTER_COUNT = 256
+_MIN_CONTROLLED_ROW_COUNT = 8
+"""Fewer rows often dissent by chance, which the controls would not explain, and they take seconds."""
 _MAX_UNDONE_LAG_COUNT = 8
 """A simulator that is overruled over this many lags after its first step had the fleet's consent."""
 _MIN_CURVATURE = 0.01
@@ -328,6 +330,8 @@ class NaturalGradientLearner:
             return previous - (previous - correction) * _compute_lag_discount(reference, batch) ** 2
         has_equal_episode_counts = self._simulator.control_signal_ratio == self._simulator.signal_ratio
         if correction == previous or comparison.has_controls or has_equal_episode_counts:
+            return correction
+        if len(vote.dissents) < _MIN_CONTROLLED_ROW_COUNT:
             return correction
         *_, encoded_rows = reference.run_controls(np.array([reference.context.parent_version]))
         projections = encoded_rows @ reference.dissent_axes.T + vote.lag_offsets.clip(min=0)

@@ -67,7 +67,7 @@ class Simulator:
         self._control_batch_count = min(_CONTROL_BATCH_COUNT, self.member_count)
         self._control_episode_count: int = min(
             max(control_budget // self._control_batch_count, _EPISODES_PER_MEMBER),
-            config.episodes_per_gradient,
+            max(config.episodes_per_gradient, 1),  # 0 in a job that is not yet resolved
         )
         """An agent's count, as far as the budget allows. The controls run within the step's timeout."""
         self._control_count = min(
