@@ -51,6 +51,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [contradictions-0.8.0](decisions/contradictions-0.8.0.md): Contradictions between the documents of 0.8.0
 - [contradictions](decisions/contradictions.md): Contradictions between the documents of 0.6.0
 - [controller-inputs](decisions/controller-inputs.md): A control loop that cannot fail
+- [controls-and-null-space](decisions/controls-and-null-space.md): Rows are compared with controls, and the majority's step avoids the null space
 - [corrective-steps](decisions/corrective-steps.md): Corrective steps
 - [cost-of-0.7.0](decisions/cost-of-0.7.0.md): What the fixes of 0.7.0 cost in speed
 - [coverage-from-the-calibration](decisions/coverage-from-the-calibration.md): Alert on how far the calibration has left the ranges, and not on a test of the rows
@@ -112,6 +113,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [offline-root-key](decisions/offline-root-key.md): An offline root signs each server key, and a replacement restarts everything that depends on the key
 - [one-round-trip](decisions/one-round-trip.md): A session on a 600 s link
 - [one-rule-for-removals](decisions/one-rule-for-removals.md): One rule for removals
+- [operator-campaign](decisions/operator-campaign.md): A seeded campaign of operators' commands, checked by the audit's checker
 - [operator-roles](decisions/operator-roles.md): An operator is a self-signed certificate in the log, and every endpoint declares its role
 - [outages](decisions/outages.md): The first version after an outage
 - [past-measurements](decisions/past-measurements.md): Measurements before the final code of 0.8.0
@@ -350,6 +352,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 ### controller
 
 [actor-1](bugs/controller/actor-1-outdated-control-state.md),
+[batch-1](bugs/controller/batch-1-failing-stat-counts-as-deleted.md),
 [client-4a](bugs/controller/client-4a-frozen-disk-blocks-setpoints.md),
 [controller-1](bugs/controller/controller-1-restart-starts-opposite-equipment.md),
 [controller-2](bugs/controller/controller-2-switch-changes-mode-of-day.md),
@@ -381,6 +384,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [recorded-21](bugs/controller/recorded-21-fault-checks-err.md),
 [recorded-22](bugs/controller/recorded-22-recovery-starts-the-heater.md),
 [t-clients-3](bugs/controller/t-clients-3-unscaled-observations.md),
+[t-devices-1](bugs/controller/t-devices-1-guess-of-the-scaling.md),
 [thermostat-1](bugs/controller/thermostat-1-upgrade-reverses-override-after-gap.md),
 [variant-2](bugs/controller/variant-2-setback-hold-keeps-old-season.md)
 
@@ -486,6 +490,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 
 [attack-1](bugs/learning/attack-1-simulator-outvotes-a-group.md),
 [attack-2](bugs/learning/attack-2-fifth-overrules-a-noisy-fleets-simulator.md),
+[attack-3](bugs/learning/attack-3-long-lags-recalibrate-right-ranges.md),
 [attack-5](bugs/learning/attack-5-veto-ends-a-correction.md),
 [attack-6](bugs/learning/attack-6-shared-bias-of-fitted-models.md),
 [attack-7](bugs/learning/attack-7-0.8.0-vote-follows-the-bound.md),
@@ -498,6 +503,8 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [learner-5](bugs/learning/learner-5-suspects-released-under-attack.md),
 [learner-6](bugs/learning/learner-6-0.8.0-slow-links-overrule-a-right-simulator.md),
 [learner-7](bugs/learning/learner-7-honest-minority-stays-suspected.md),
+[learner-8](bugs/learning/learner-8-controls-exceed-the-step-timeout.md),
+[learner-9](bugs/learning/learner-9-return-on-ordinary-links.md),
 [learning-2](bugs/learning/learning-2-0.8.0-refused-rows-calibrate.md),
 [learning-2](bugs/learning/learning-2-cached-environment-error.md),
 [learning-3](bugs/learning/learning-3-0.8.0-infinite-limit.md),
@@ -619,6 +626,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [scale-1](bugs/replicas/scale-1-hung-archiver-stops-trimming.md),
 [scale-3](bugs/replicas/scale-3-0.8.0-bulk-work-slows-devices.md),
 [scale-3](bugs/replicas/scale-3-copy-of-a-peers-disk.md),
+[scale-4](bugs/replicas/scale-4-storm-with-a-site-lost.md),
 [segment-1](bugs/replicas/segment-1-failed-listing-stops-a-member.md),
 [segment-2](bugs/replicas/segment-2-unreadable-segment-keeps-voting.md),
 [sequence-1](bugs/replicas/sequence-1-misuse-exhausts-sequence-numbers.md),
@@ -628,6 +636,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [serving-4](bugs/replicas/serving-4-crash-by-signal.md),
 [serving-5](bugs/replicas/serving-5-non-voter-listed-as-voter.md),
 [serving-6](bugs/replicas/serving-6-delayed-eviction.md),
+[stop-11](bugs/replicas/stop-11-damaged-archive-ends-gateway.md),
 [storage-1](bugs/replicas/storage-1-six-voters.md),
 [storage-2](bugs/replicas/storage-2-hung-etcd.md),
 [storage-3](bugs/replicas/storage-3-0.8.0-archive-copy-fails-on-a-slow-link.md),
@@ -677,6 +686,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [savings-2](bugs/reports/savings-2-0.8.0-regional-gap-invents-a-saving.md),
 [savings-2](bugs/reports/savings-2-regional-pilot-ignored.md),
 [savings-3](bugs/reports/savings-3-0.8.0-departures-among-called-devices.md),
+[savings-4](bugs/reports/savings-4-guards-ignore-weights-and-own-peaks.md),
 [second-1](bugs/reports/second-1-0.8.0-departure-during-a-ramp.md),
 [tally-5](bugs/reports/tally-5-needless-unreliable-reports.md),
 [user-1](bugs/reports/user-1-0.8.0-ramp-splits-period.md),
@@ -704,6 +714,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [bundle-1](bugs/restores/bundle-1-earlier-change-hides-later-one.md),
 [bundle-2](bugs/restores/bundle-2-skipped-test-change-applied.md),
 [bundle-3](bugs/restores/bundle-3-opposite-change-named.md),
+[campaign-1](bugs/restores/campaign-1-upload-recreates-the-repository.md),
 [chain-1](bugs/restores/chain-1-replaced-key-hides-copies.md),
 [chain-2](bugs/restores/chain-2-0.8.0-restore-without-options-fences.md),
 [chain-2](bugs/restores/chain-2-abandoned-restore.md),
@@ -839,6 +850,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [repeat-3](bugs/return-check/repeat-3-margin-ignores-missing-pairs.md),
 [setpoint-1](bugs/return-check/setpoint-1-reward-outlier.md),
 [setpoint-2](bugs/return-check/setpoint-2-missing-reward.md),
+[t-devices-2](bugs/return-check/t-devices-2-saved-episodes-repeat.md),
 [trial-1](bugs/return-check/trial-1-rare-events-omitted.md),
 [trial-2](bugs/return-check/trial-2-median-imputed-for-few-rewards.md),
 [variant-1](bugs/return-check/variant-1-partial-episodes-end-refusal.md)
@@ -910,6 +922,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [median-1](bugs/stop-counts/median-1-slow-clock-hides-devices.md),
 [outlier-6](bugs/stop-counts/outlier-6-stopped-submit-counts-as-unstopped.md),
 [pilot-4](bugs/stop-counts/pilot-4-slow-clock-spreads-old-reports.md),
+[release-1](bugs/stop-counts/release-1-0.8.0-first-report-counts-as-old-firmware.md),
 [repeat-6](bugs/stop-counts/repeat-6-full-restart-loses-reports.md),
 [review-3](bugs/stop-counts/review-3-0.8.0-table-trusts-lost-columns.md),
 [review-4](bugs/stop-counts/review-4-0.8.0-silence-ends-wait.md),
@@ -928,6 +941,12 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [stop-6](bugs/stop-counts/stop-6-0.8.0-ramp-of-offline-devices.md),
 [stop-7](bugs/stop-counts/stop-7-0.8.0-earlier-stop-prolongs-wait.md),
 [stop-9](bugs/stop-counts/stop-9-wait-ignores-presumed-leases.md),
+[stop-10](bugs/stop-counts/stop-10-control-group-completes-a-wait.md),
+[stop-12](bugs/stop-counts/stop-12-one-device-completes-a-restore.md),
+[stop-13](bugs/stop-counts/stop-13-repeated-stop-counts-other-devices.md),
+[stop-14](bugs/stop-counts/stop-14-revocation-waits-for-stopped-replica.md),
+[stop-15](bugs/stop-counts/stop-15-one-device-completes-a-wait-after-a-rejoin.md),
+[stop-16](bugs/stop-counts/stop-16-revocation-after-a-restore.md),
 [t-table-1](bugs/stop-counts/t-table-1-0.8.0-replaced-disk-closes-a-gap.md),
 [t-table-2](bugs/stop-counts/t-table-2-shutdown-answers-from-a-partial-table.md),
 [table-1](bugs/stop-counts/table-1-0.8.0-waiting-page-postpones-reports.md),
