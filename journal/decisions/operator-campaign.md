@@ -61,3 +61,9 @@ Beside one other campaign they took 90 and 145 s. `make campaign-test` has three
 A seed does not fix the timing, the rollout's key or the devices' gradients. The record stays in the directory, and can be checked again.
 The campaign draws no `cluster move`, `keys init`, report, S3 repository, mixed release, power loss or slow link, and its fleet is too small for sampling or for selections of several pages.
 A refusal is excused if its message names an outage or the repository, so the campaign does not measure availability. The C client's stops between two commands need its service, which does not run.
+
+## Review
+
+A model reviewer found the extended checker looser than before in two places, which now apply only to the campaign's records.
+An acting period ends at its lease's expiry only if the record has each action, and an earlier equal entry is preferred only if the command has no `repository_index`.
+It also noted that `version_durable` excuses every version in a restore's gap, even one that is seen after the restore. That remains; the earlier checker accepted no restore at all.

@@ -171,7 +171,9 @@ def find_change_index(log, command, subject, is_requested):
     elif subject not in EVENT_SUBJECTS:
         if not earlier_changes and subject[1] in ("pause", "quarantine") and is_requested(False):
             return 1
-        candidates[:0] = earlier_changes[-1:]
+        # With a `repository_index`, the later entry is the stricter choice.
+        position = len(candidates) if "repository_index" in command.record else 0
+        candidates[position:position] = earlier_changes[-1:]
     return next((change.index for change in candidates if is_requested(change.value)), None)
 
 

@@ -86,8 +86,11 @@ def check_permissions(log, events):
     requests, leases, start_times, periods = {}, defaultdict(Lease), {}, []
     follows_key, exchanges = {}, defaultdict(list)
 
+    has_actions = any(event[0] == "action" for event in events)
+
     def end_period(name, time):
-        expiry_time = leases[name].expiry_time
+        """With actions, a period ends with its lease, because each later action is a violation itself."""
+        expiry_time = leases[name].expiry_time if has_actions else math.inf
         periods.append(
             (name, start_times.pop(name), time if expiry_time == -math.inf else min(time, expiry_time))
         )
