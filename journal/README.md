@@ -947,6 +947,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [stop-14](bugs/stop-counts/stop-14-revocation-waits-for-stopped-replica.md),
 [stop-15](bugs/stop-counts/stop-15-one-device-completes-a-wait-after-a-rejoin.md),
 [stop-16](bugs/stop-counts/stop-16-revocation-after-a-restore.md),
+[stop-17](bugs/stop-counts/stop-17-wait-misses-devices-after-a-restore.md),
 [t-table-1](bugs/stop-counts/t-table-1-0.8.0-replaced-disk-closes-a-gap.md),
 [t-table-2](bugs/stop-counts/t-table-2-shutdown-answers-from-a-partial-table.md),
 [table-1](bugs/stop-counts/table-1-0.8.0-waiting-page-postpones-reports.md),
