@@ -88,4 +88,6 @@ Each pair committed the same number of versions. `charger` alerts in 76 of them,
 - After a return, a slow fleet learns slowly: 0.6 to 1.4 of 2.0 after three hours.
 - Adversaries with fast links send up to half of a slow fleet's rows, and sometimes exceed the bound. On `ice` under `veto`, with 38 of 225 rounds over the bound, the gain fell to -1.85 again.
 - Adversaries who declare old versions raise the median lag. On a wrong simulator, they may thus cause the return at the moment that it is overruled.
-- No run was live.
+- A step on buildings with 40 rows at a lag of 1 took 37, 54 and 57 CPU milliseconds before, and 45, 58 and 59 after, in alternating runs on a busy machine.
+- On `year` under `graded_minority`, the attacked group kept 0.44 of its gain after 4.9 hours. An earlier learner had 0.96 after 3 hours on another seed. No run compares them on one seed.
+- The only live run is that of learner-8.

@@ -2,8 +2,10 @@
 
 import pytest
 
+from fleetgrad.config.scenario import load_scenario
+from fleetgrad.simulation.runner import simulate_scenario
 from tests.learning.harness import Fleet, TrackingTask
-from tests.learning.test_inventory_margin import SCENARIO_DIRECTORY, compute_gain
+from tests.learning.test_inventory_margin import INVENTORY_PATH, SCENARIO_DIRECTORY, compute_gain
 
 
 @pytest.mark.slow
@@ -25,3 +27,16 @@ def test_leaking_battery_keeps_four_fifths_of_the_gain_under_attack():
     path = SCENARIO_DIRECTORY / "wrong_simulator" / "leaking_battery.toml"
     attacked, honest = (compute_gain(path, attack, "hours=0.3") for attack in ("graded_minority", "none"))
     assert attacked >= 0.8 * honest
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(2400)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="recorded-2: a fifth cancels the fleet's part")
+def test_inventory_keeps_the_margin_at_full_size():
+    overrides = ["seed=9511", "fleet.online_count=1500", "fleet.enrolled_count=6000", "hours=1"]
+    attacked, honest = (
+        simulate_scenario(load_scenario(INVENTORY_PATH, [*overrides, f"fleet.attack={attack}"]), 1).report
+        for attack in ("graded_descent", "none")
+    )
+    baseline = honest.thermostat_return
+    assert attacked.final_return - baseline >= 0.95 * (honest.final_return - baseline)

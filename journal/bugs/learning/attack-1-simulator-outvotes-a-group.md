@@ -12,3 +12,5 @@ That gain is over the evaluation's population, of which 41% are reversed. Over t
 
 The proof also takes time, during which the simulator harms the group. On a live cluster with 1,000 devices, `reversed_share = 0.45` and a failover at version 10, the correction reached 1 at version 21.
 The gain was -2.14 at version 16, -0.45 at version 29, and 4.32 at version 49, where the run ended.
+
+With 0.9.0's learner, that test's reversed group has a return of -24.6, against the constant action's -9.4. No further fix was tried.

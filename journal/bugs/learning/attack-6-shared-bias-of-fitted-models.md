@@ -5,3 +5,4 @@ Every row is then the true gradient of a heavier building, which lies mostly wit
 Only a device sees that its model mispredicts its own temperatures.
 
 `test_bias_of_all_fitted_models_keeps_nine_tenths_of_the_gain` is expected to fail. It takes 155 CPU seconds. The gain is 1.46 against 1.89, or 0.77, and was 1.55 before the group's vote.
+With 0.9.0's learner, it is 1.49 against 1.86, or 0.80.

@@ -35,3 +35,7 @@ The price is at a signal of 0.6, where an honest fleet at 4 raises no alert eith
   On `programme` under `calibration_reversal`, it held the error at 0.5, which hid the alert, and the gain at 1.42 after 90 rounds, against 1.51.
 - **A limit of 1.5** separates the row of signal 2. But `programme` and `fabric` stayed near 1.5 for many rounds under attack, and a hostile majority could move further without an alert. Not run.
 - **A lower `_CORRELATION_RIDGE`** makes it worse: with 0.05 and a bandwidth of 0.7, `graded_descent` raised the error on `inventory` to 3.3.
+
+## With 0.9.0's learner
+
+On seed 9511, `fabric` under `calibration_reversal` has a mean `range_error` of 0.37 over 3.6 hours, and an oracle share of 0.76 to 0.83. An honest fleet has 1.96 and 0.95. No further fix was tried.

@@ -8,3 +8,5 @@ An honest `freezer.toml` on seed 9511 was rolled back at versions 312 and 421, a
 **Fix.** Only an overruling within eight lags of the first version is undone, and the target is that version. After that, the fleet has had time to object.
 
 **Test.** `test_late_overruling_at_a_long_lag_undoes_nothing` fails without the fix.
+
+The six-hour run now has no rollback, and 710 versions where it had 420.

@@ -101,3 +101,5 @@ With [confirmed steps](../../decisions/confirmed-steps.md), that test passed on 
 The bug stays open, because the six-hour run was not repeated.
 
 A model tester then measured 0.9634 against the limit of 0.95, identically on one core and on four. So the marker is removed, and the test must pass. No test shows the loss after six hours, which takes a full-size run.
+
+With [controls](../../decisions/controls-and-null-space.md), seed 9511 keeps 0.93 after one hour and 0.91 after six, at full size. No fix was tried. `test_inventory_keeps_the_margin_at_full_size` is expected to fail.
