@@ -168,3 +168,15 @@ def test_dissent_of_a_single_row_runs_no_controls(monkeypatch):
     batch = replace(batch, gradients=-batch.gradients, adversary_bound=0)
     monkeypatch.delattr(Simulator, "draw_control_batches")
     assert fleet.learner.compute_step(fleet.context, batch).diagnostics["simulator_correction"] > 0
+
+
+def measure_small_pilots_correction(device_count, seed):
+    overrides = [f"fleet.online_count={device_count}", f"fleet.enrolled_count={device_count}", f"seed={seed}"]
+    overrides += ["hours=0.6", "learning.episodes_per_gradient=64", "environment.options.is_oracle=true"]
+    report = simulate_pilot(*overrides, "environment.name=tests.learning.missing_effects:VanTask")
+    return report.mean_diagnostics["simulator_correction"]
+
+
+@pytest.mark.slow
+def test_rounds_of_five_to_seven_rows_run_the_controls():
+    assert measure_small_pilots_correction(12, seed=7221) < 0.2

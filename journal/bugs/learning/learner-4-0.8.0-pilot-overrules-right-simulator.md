@@ -9,3 +9,5 @@ Comparing lagging rows at their own version had left 0.30.
 **Fix.** Before the correction rises, [controls](../../decisions/controls-and-null-space.md) run the agents' episode count, and a dissent that they share does not count. The three cases above have a mean correction of 0.00.
 
 **Test.** `test_honest_pilot_does_not_overrule_a_right_simulator_with_discrete_actions` fails without the fix.
+
+**Open.** A model tester found a mean correction of 0.60 with 10 devices on seed 7223, with the controls. Its other pilots of 7 to 16 devices had at most 0.11.

@@ -66,8 +66,8 @@ Rows count with their tail weights. The majority's direction has `TailWeights.st
 _MAX_MAJORITY_STEP_FRACTION = 0.5
 """Of `step_size`. Longer steps along the majority's direction oscillate."""
 _MAX_VOTER_COUNT = 256
-_MIN_CONTROLLED_ROW_COUNT = 8
-"""Fewer rows often dissent by chance, which the controls would not explain, and they take seconds."""
+_MIN_CONTROLLED_ROW_COUNT = 5
+"""The smallest default quorum. Fewer rows often dissent by chance, and the controls take seconds."""
 _MAX_UNDONE_LAG_COUNT = 8
 """A simulator that is overruled over this many lags after its first step had the fleet's consent."""
 _MIN_CURVATURE = 0.01
