@@ -514,10 +514,12 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [learning-11](bugs/learning/learning-11-outdated-settings.md),
 [learning-12](bugs/learning/learning-12-rollback-target.md),
 [listed-10](bugs/learning/listed-10-0.8.0-disclosure-and-unaudited-dependencies.md),
+[listed-17](bugs/learning/listed-17-honest-oracle-share.md),
 [majority-2](bugs/learning/majority-2-minority-harm-under-an-overruled-simulator.md),
 [margin-1](bugs/learning/margin-1-stored-job-became-trusted.md),
 [margin-3](bugs/learning/margin-3-other-jobs-without-the-margin.md),
 [margin-5](bugs/learning/margin-5-0.8.0-fifth-keeps-a-wrong-simulator.md),
+[minority-1](bugs/learning/minority-1-attacked-group-of-year.md),
 [recheck-2](bugs/learning/recheck-2-old-command-trusts-simulator.md),
 [recorded-1](bugs/learning/recorded-1-margin-without-ranges.md),
 [recorded-2](bugs/learning/recorded-2-inventory-margin.md),
