@@ -505,6 +505,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [learner-7](bugs/learning/learner-7-honest-minority-stays-suspected.md),
 [learner-8](bugs/learning/learner-8-controls-exceed-the-step-timeout.md),
 [learner-9](bugs/learning/learner-9-return-on-ordinary-links.md),
+[learner-10](bugs/learning/learner-10-fifth-of-a-slow-pilot-overrules.md),
 [learning-2](bugs/learning/learning-2-0.8.0-refused-rows-calibrate.md),
 [learning-2](bugs/learning/learning-2-cached-environment-error.md),
 [learning-3](bugs/learning/learning-3-0.8.0-infinite-limit.md),
