@@ -72,7 +72,7 @@ def test_restarted_replica_serves_while_the_disk_of_the_former_leader_hangs(clus
         cluster.start_replica(C)
         cluster.wait_until_ready([B, C], 60)
         cluster.commit_entries(5, [C])
-        assert cluster.fetch_reports()[C].processes["etcd"].start_count == 1
+        assert cluster.wait_for_report(C, bool).processes["etcd"].start_count == 1
     cluster.assert_recovered()
     assert [cluster.get_member_id(name) for name in cluster.names] == member_ids
 

@@ -184,7 +184,7 @@ def test_storage_only_replica_without_a_key_keeps_storing_and_gets_no_key(tmp_pa
     with cluster:
         cluster.commit_entries(3)
         cluster.assert_recovered()
-        assert cluster.fetch_reports()[C].processes["archiver"].start_count == 1
+        assert cluster.wait_for_report(C, bool).processes["archiver"].start_count == 1
     assert read_key_files(cluster.configs[C].data_path) == []
 
 

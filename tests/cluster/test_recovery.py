@@ -169,7 +169,7 @@ def test_member_that_lost_the_last_page_of_its_database_serves_a_complete_one(cl
     cluster.wait_for_trim()
     config = cluster.configs[B]
     path = config.etcd_path / "member" / "snap" / "db"
-    database_bytes = cluster.fetch_reports()[B].etcd_database_bytes
+    database_bytes = cluster.wait_for_report(B, lambda report: report.etcd_database_bytes).etcd_database_bytes
     cluster.stop_replicas(B)
     os.truncate(path, database_bytes - 4096)
     cluster.start_replica(B)
