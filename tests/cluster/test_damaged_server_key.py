@@ -46,9 +46,10 @@ def directory(tmp_path):
 
 def assert_restore_is_refused(backup_directory, **options):
     restored = backup_directory.with_name("restored")
-    with pytest.raises(InputError, match=r"server key in \S+ is damaged"):
-        restore_backup(backup_directory, RestoreRequest(restored, RestoreKind.COPY), **options)
-    assert not restored.exists()
+    for kind in (RestoreKind.COPY, RestoreKind.TAKEOVER):
+        with pytest.raises(InputError, match=r"server key in \S+ is damaged"):
+            restore_backup(backup_directory, RestoreRequest(restored, kind), **options)
+        assert not restored.exists()
 
 
 @pytest.mark.parametrize("offset", [0, 10], ids=["same_public_key", "other_public_key"])
