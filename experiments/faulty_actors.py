@@ -39,7 +39,7 @@ def run_devices(task, directory, seconds, resources):
     identities = [read_identity(directory / f"{name}.json") for name in FAULTS]
     basis, devices = BlockBasis(identities[0].spec), []
     for identity in identities:
-        actor = Actor(basis, EPISODE_COUNT)
+        actor = Actor(basis, EPISODE_COUNT, is_scaled=True)
         runtime = AgentRuntime(
             identity,
             directory / identity.name,

@@ -1,5 +1,6 @@
-"""t-clients-3, t-devices-1 and t-devices-3: only `is_scaled` decides whether `Actor` scales observations."""
+"""t-clients-3, t-devices-1 and t-devices-3: `Actor` acts on scaled inputs, or refuses with an error."""
 
+import logging
 from dataclasses import replace
 
 import numpy as np
@@ -7,42 +8,83 @@ import pytest
 
 from fleetgrad.agent.actor import Actor
 from fleetgrad.agent.identity import read_identity, write_identity
-from fleetgrad.agent.runtime import AgentRuntime
+from fleetgrad.agent.observation_scaling import ObservationScaling
 from fleetgrad.errors import InputError
-from tests.agent.test_actor import BASIS, OBSERVATION, SPEC, create_policy, get_deployed_action
+from fleetgrad.policy.basis import BlockBasis
+from fleetgrad.policy.network import select_actions
+from fleetgrad.protocol.messages import DeviceFault
+from tests.agent.harness import HOUR, Controller
+from tests.agent.test_actor import BASIS, OBSERVATION, SPEC, create_policy, get_deployed_action, run_episode
+from tests.agent.test_lease import may_act
+from tests.agent.test_stable_sync import acts_on, create_world, promote_version
 from tests.agent.vectors import IDENTITY
 
 POLICY, OFFSETS, SCALES = create_policy(1), (50.0, 12.0, 0.0), (10.0, 8.0, 1.0)
 UNSCALED_OBSERVATION = OBSERVATION * SCALES + OFFSETS
+SCALINGS = [(SCALES, OFFSETS), ((0.01,) * 3, (0.0,) * 3), ((1.0,) * 3, (0.0, 0.0, 0.5))]
 
 
-def create_actor(scales=SCALES, offsets=OFFSETS, **options):
-    actor = Actor(BASIS, 0, **options)
-    actor.source.observation_offset, actor.source.observation_scale = offsets, scales
-    return actor
+def add_scaling(scales=SCALES, offsets=OFFSETS, policy=POLICY):
+    return replace(policy, observation_scaling=ObservationScaling(offsets, scales))
 
 
-def test_actor_applies_the_scaling_of_the_provisioning_file(tmp_path):
-    replicas = (replace(IDENTITY.replicas[0], host="127.0.0.1"),)
-    identity = replace(
-        IDENTITY, spec=SPEC, replicas=replicas, observation_offset=OFFSETS, observation_scale=SCALES
-    )
+def test_provisioning_file_keeps_the_scaling(tmp_path):
+    identity = replace(IDENTITY, spec=SPEC, observation_offset=OFFSETS, observation_scale=SCALES)
     write_identity(path := tmp_path / "device.json", identity)
-    actor = Actor(BASIS, 0, is_scaled=False)
-    with AgentRuntime(read_identity(path), tmp_path / "state", BASIS, actor.source):
-        assert actor.select_action(POLICY, UNSCALED_OBSERVATION) == get_deployed_action(POLICY)
+    assert read_identity(path) == identity
     write_identity(path, replace(identity, observation_scale=(1.0,)))
     with pytest.raises(InputError, match="observation_size=3"):
         read_identity(path)
 
 
-@pytest.mark.parametrize(
-    ("scales", "offsets"), [(SCALES, OFFSETS), ((0.01,) * 3, (0.0,) * 3), ((1.0,) * 3, (0.0, 0.0, 0.5))]
-)
-def test_provisioned_scaling_applies_by_default(scales, offsets):
-    """The loop of release 0.8.0's manual passes the environment's own observations, and no `is_scaled`."""
-    action = create_actor(scales, offsets).select_action(POLICY, OBSERVATION * scales + offsets)
+def test_actor_that_no_runtime_knows_scales_for_a_downloaded_restored_and_stable_policy():
+    device = Controller(world := create_world(SPEC))
+    device.identity = replace(device.identity, observation_offset=OFFSETS, observation_scale=SCALES)
+    device.start_agent()
+
+    def assert_scaled_action():
+        policy = device.agent.policy
+        action = Actor(BASIS, 0, is_scaled=False).select_action(policy, UNSCALED_OBSERVATION)
+        assert action == select_actions(SPEC, BASIS.reconstruct(policy.coefficients), OBSERVATION[None])[0]
+
+    def assert_scaled_action_across_a_restart():
+        assert_scaled_action()
+        device.restart_process()
+        device.agent.poll(device.get_clock_time())
+        assert_scaled_action()
+
+    world.run_until(lambda: may_act(device), HOUR)
+    assert_scaled_action_across_a_restart()
+    version = promote_version(world, 5)
+    world.run_until(lambda: acts_on(device, version), 2 * HOUR)
+    assert device.agent.policy.is_stable
+    assert_scaled_action_across_a_restart()
+
+
+@pytest.mark.parametrize(("scales", "offsets"), SCALINGS)
+def test_actor_applies_the_provisioned_scaling(scales, offsets):
+    actor = Actor(BASIS, 0, is_scaled=False)
+    action = actor.select_action(add_scaling(scales, offsets), OBSERVATION * scales + offsets)
     assert action == pytest.approx(get_deployed_action(POLICY), abs=1e-6)
+
+
+@pytest.mark.parametrize("spec", [SPEC, replace(SPEC, action_kind="discrete", action_size=3)])
+@pytest.mark.parametrize("episode_count", [0, 2])
+@pytest.mark.parametrize(
+    ("scales", "offsets", "is_scaled"), [*((*scaling, None) for scaling in SCALINGS), ((), (), False)]
+)
+def test_undetermined_input_gives_a_fault_and_no_action_or_gradient(
+    spec, episode_count, scales, offsets, is_scaled, caplog
+):
+    """Firmware for release 0.8.0 passes no `is_scaled`, whether or not it scales."""
+    actor = Actor(BlockBasis(spec), episode_count, is_scaled=is_scaled)
+    policy = add_scaling(scales, offsets, create_policy(1, spec))
+    for _ in range(60):
+        assert run_episode(actor, policy, [-1.0, -2.0]) == [None, None]
+        assert actor.source.fault == DeviceFault.INVALID_SENSOR
+    assert actor.source.provide_gradient(None) is None
+    (record,) = (record for record in caplog.records if "pass is_scaled=True" in record.getMessage())
+    assert record.levelno == logging.ERROR
 
 
 @pytest.mark.parametrize(
@@ -51,31 +93,18 @@ def test_provisioned_scaling_applies_by_default(scales, offsets):
         (SCALES, OFFSETS, True),
         ((6.25,) * 3, (0.0,) * 3, True),
         ((1.0,) * 3, (0.0,) * 3, None),
+        ((), (), True),
         ((), (), None),
     ],
 )
-def test_firmware_that_scales_keeps_acting(scales, offsets, is_scaled):
-    actor = create_actor(scales, offsets, is_scaled=is_scaled)
-    assert actor.select_action(POLICY, OBSERVATION) == get_deployed_action(POLICY)
+def test_firmware_that_scales_keeps_acting(scales, offsets, is_scaled, caplog):
+    actor, policy = Actor(BASIS, 0, is_scaled=is_scaled), add_scaling(scales, offsets)
+    assert actor.select_action(policy, OBSERVATION) == get_deployed_action(POLICY)
     for observation in np.random.default_rng(0).normal(0, 8, (500, 3)):
-        assert actor.select_action(POLICY, observation) is not None
-
-
-def test_scaling_without_provisioned_values_is_an_error():
-    with pytest.raises(InputError, match="observation_scale"):
-        create_actor((), (), is_scaled=False).select_action(POLICY, OBSERVATION)
+        assert actor.select_action(policy, observation) is not None
+    assert [record.levelno for record in caplog.records] == [logging.WARNING] * (not (scales or is_scaled))
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="t-clients-3: the file lacks the scaling")
 def test_unscaled_observations_are_refused_without_a_provisioned_scaling():
-    assert create_actor((), ()).select_action(POLICY, UNSCALED_OBSERVATION) is None
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="t-clients-3: only the source has the scaling")
-def test_actor_whose_source_the_runtime_lacks_applies_the_scaling(tmp_path):
-    replicas = (replace(IDENTITY.replicas[0], host="127.0.0.1"),)
-    identity = replace(
-        IDENTITY, spec=SPEC, replicas=replicas, observation_offset=OFFSETS, observation_scale=SCALES
-    )
-    with AgentRuntime(identity, tmp_path / "state", BASIS, None):
-        assert Actor(BASIS, 0).select_action(POLICY, UNSCALED_OBSERVATION) == get_deployed_action(POLICY)
+    assert Actor(BASIS, 0).select_action(POLICY, UNSCALED_OBSERVATION) is None

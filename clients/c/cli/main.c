@@ -24,8 +24,8 @@ enum {
 
 static const char USAGE[] =
     "usage: fleetgrad-client fetch PROVISIONING_FILE STATE_DIRECTORY [--parameters OUTPUT_FILE]\n"
-    "           [--observation FILE] [--initial-parameters FILE] [--fault N] [--activity N]\n"
-    "           [--timeout-seconds N]\n"
+    "           [--observation FILE [--is-scaled true|false]] [--initial-parameters FILE]\n"
+    "           [--fault N] [--activity N] [--timeout-seconds N]\n"
     "       fleetgrad-client submit PROVISIONING_FILE STATE_DIRECTORY --gradient FILE --base-version N\n"
     "           [--timeout-seconds N]\n"
     "       fleetgrad-client daemon PROVISIONING_FILE STATE_DIRECTORY [--fetch-interval-seconds N]\n"
@@ -35,7 +35,7 @@ static const char USAGE[] =
 typedef struct {
     bool is_fetch, is_submit, is_daemon;
     const char *parameters_path, *observation_path, *initial_parameters_path, *gradient_path;
-    const char *private_key_path;
+    const char *private_key_path, *is_scaled;
     const char *base_version, *fault, *activity, *timeout_seconds, *fetch_interval_seconds;
 } command_options;
 
@@ -52,6 +52,7 @@ static command_options parse_options(int argument_count, char **arguments) {
     } table[] = {
         {"--parameters", &options.parameters_path, options.is_fetch},
         {"--observation", &options.observation_path, options.is_fetch},
+        {"--is-scaled", &options.is_scaled, options.is_fetch},
         {"--initial-parameters", &options.initial_parameters_path, options.is_fetch},
         {"--fault", &options.fault, options.is_fetch},
         {"--activity", &options.activity, options.is_fetch},
@@ -73,6 +74,9 @@ static command_options parse_options(int argument_count, char **arguments) {
     }
     if (options.is_submit && (!options.gradient_path || !options.base_version))
         exit_with_error("submit needs --gradient and --base-version\n%s", USAGE);
+    if (options.is_scaled && strcmp(options.is_scaled, "true") != 0 &&
+        strcmp(options.is_scaled, "false") != 0)
+        exit_with_error("--is-scaled=%s is neither true nor false", options.is_scaled);
     return options;
 }
 
@@ -97,6 +101,25 @@ static float *read_vector(const char *path, size_t expected_count) {
             exit_with_error("%s has value=%g at index=%zu; expected a finite number", path, values[index],
                             index);
     return values;
+}
+
+/* Returns the network's input, which the caller frees. No value shows whether `observation` is scaled. */
+static float *convert_observation(const provisioning *device, const char *is_scaled,
+                                  const float *observation) {
+    size_t count = device->model.spec.observation_size;
+    const double *offsets = device->observation_offset, *scales = device->observation_scale;
+    bool needs_scaling = is_scaled && strcmp(is_scaled, "false") == 0;
+    if (needs_scaling && !scales)
+        exit_with_error("--is-scaled false needs a provisioning file that has observation_scale");
+    float *input = allocate_zeroed(count, sizeof(float));
+    for (size_t index = 0; index < count; index++) {
+        if (!is_scaled && scales && (offsets[index] != 0 || scales[index] != 1))
+            exit_with_error("the provisioning file has an observation_scale, so --observation needs "
+                            "--is-scaled true if the firmware applies it, and otherwise --is-scaled false");
+        input[index] = needs_scaling ? (float)((observation[index] - offsets[index]) / scales[index])
+                                     : observation[index];
+    }
+    return input;
 }
 
 static float *compute_action(const fg_model *model, const float *parameters, const float *observation) {
@@ -190,9 +213,13 @@ static int run_fetch(command_request *request, const command_options *options) {
     for (connect_to_daemon(request);;
          call_daemon(MESSAGE_START_FETCH, &request->start, sizeof request->start)) {
         policy_message *policy = wait_for_result();
-        float *action = apply_policy(model, options, policy, initial_parameters, observation);
+        /* After the exchange, so that a fetch with this error still receives a stop. */
+        float *input =
+            observation ? convert_observation(request->device, options->is_scaled, observation) : NULL;
+        float *action = apply_policy(model, options, policy, initial_parameters, input);
         bool is_published = publish_policy(model, policy, action);
         free(action);
+        free(input);
         free(policy);
         if (is_published)
             break;

@@ -153,6 +153,32 @@ void read_private_key(const char *path, uint8_t private_key[FG_KEY_SIZE]) {
     free(text);
 }
 
+/* Returns NULL if the field is absent. */
+static double *read_scaling_vector(field_reader *reader, const char *name, size_t count) {
+    if (!has_field(reader, name))
+        return NULL;
+    const char *array = json_find_member(reader->object, name);
+    check_field(reader, name, json_get_element(array, count - 1) && !json_get_element(array, count));
+    if (reader->invalid_field)
+        return NULL;
+    double *values = allocate_zeroed(count, sizeof *values);
+    for (size_t index = 0; index < count; index++)
+        check_field(reader, name, json_read_double(json_get_element(array, index), &values[index]));
+    return values;
+}
+
+static const char *read_scaling(const char *object, provisioning *device) {
+    field_reader reader = {.object = object};
+    size_t count = device->model.spec.observation_size;
+    device->observation_offset = read_scaling_vector(&reader, "observation_offset", count);
+    device->observation_scale = read_scaling_vector(&reader, "observation_scale", count);
+    check_field(&reader, "observation_offset", device->observation_offset || !device->observation_scale);
+    check_field(&reader, "observation_scale", device->observation_scale || !device->observation_offset);
+    for (size_t index = 0; device->observation_scale && index < count; index++)
+        check_field(&reader, "observation_scale", device->observation_scale[index] != 0);
+    return reader.invalid_field;
+}
+
 void read_provisioning(const char *path, const char *private_key_path, provisioning *device) {
     uint8_t own_key[FG_KEY_SIZE];
     if (private_key_path)
@@ -164,6 +190,8 @@ void read_provisioning(const char *path, const char *private_key_path, provision
         exit_with_error("%s is not valid JSON", path);
     const char *field = parse_provisioning(root, private_key_path ? own_key : NULL, device);
     sodium_memzero(own_key, sizeof own_key);
+    if (!field)
+        field = read_scaling(root, device);
     if (field && strcmp(field, "public_key") == 0)
         exit_with_error("%s: public_key is not that of the device's private key", path);
     if (field && strcmp(field, "private_key") == 0 && json_find_member(root, "public_key"))

@@ -23,6 +23,7 @@ typedef struct {
     fg_root root;
     uint64_t key_generation;
     fg_model model;
+    double *observation_offset, *observation_scale; /* NULL if absent. Only read_provisioning sets them. */
     size_t replica_count;
     replica_address replicas[MAX_REPLICA_COUNT];
 } provisioning;

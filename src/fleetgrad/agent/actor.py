@@ -11,7 +11,7 @@ from fleetgrad.agent.batch import Batch, Step, is_finite
 from fleetgrad.agent.document_directory import DocumentDirectory
 from fleetgrad.agent.input_check import WINDOW_STEP_COUNT, InputCheck
 from fleetgrad.agent.loggers import get_logger
-from fleetgrad.agent.observation_scaling import convert_observation
+from fleetgrad.agent.observation_scaling import ObservationConverter
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.return_check import ReturnCheck
 from fleetgrad.agent.sources import Gradient, LatestGradient, get_exploring_spec
@@ -56,8 +56,8 @@ class Actor:
         """A `discount` of None or 0 follows the episode length.
 
         With `is_scaled=False`, observations are the environment's own, and get the provisioned scaling.
-        With True, the firmware has applied it. None means False if the provisioning file has a scaling,
-        and otherwise True.
+        With True, the firmware has applied it. With None, a provisioned scaling other than the identity
+        is a fault, and without one the observations count as scaled.
         """
         if episode_count != 0 and episode_count < _MIN_EPISODE_COUNT:
             raise InputError(f"episode_count={episode_count} is neither 0 nor at least {_MIN_EPISODE_COUNT}")
@@ -83,7 +83,7 @@ class Actor:
         self._check = ReturnCheck()
         self._documents: DocumentDirectory | None = None
         self._input_check = InputCheck()
-        self._is_scaled = is_scaled
+        self._converter = ObservationConverter(is_scaled)
         self._rewards: list[float] = []
         self._activities: set[DeviceActivity] = set()
         """These two are of the current episode."""
@@ -94,8 +94,8 @@ class Actor:
             raise InputError(
                 f"observation has shape {np.shape(observation)}, expected ({self._spec.observation_size},)"
             )
-        offsets, scales = self.source.observation_offset, self.source.observation_scale
-        observation = convert_observation(observation, offsets, scales, self._is_scaled)
+        if policy:
+            observation = self._converter.convert_observation(observation, policy.observation_scaling)
         if self._documents is None and self.source.state_directory and not self._rewards:
             self._documents = DocumentDirectory(self.source.state_directory)
             saved_check = self._documents.read_document(_CHECK_FILE_NAME, ReturnCheck.from_document)

@@ -27,6 +27,7 @@ from fleetgrad.agent.key_follower import KeyFollower
 from fleetgrad.agent.lease import Lease, reports_unbounded_rollback
 from fleetgrad.agent.listener import AgentListener
 from fleetgrad.agent.meter import HOUR_SECONDS
+from fleetgrad.agent.observation_scaling import ObservationScaling
 from fleetgrad.agent.outbox import Outbox
 from fleetgrad.agent.persistence import Persistence
 from fleetgrad.agent.planner import SlotPlanner
@@ -136,7 +137,8 @@ class Agent:
         identity, byte_budget, allowance = self._keys.identity, self._byte_budget, self._allowance
         self._channel = channel
         self._planner = planner = SlotPlanner(channel.link, self._compute_seconds, self._rng)
-        self._sync = sync = PolicySync(identity.spec, identity.server_public_key)
+        scaling = ObservationScaling(identity.observation_offset, identity.observation_scale)
+        self._sync = sync = PolicySync(identity.spec, identity.server_public_key, scaling)
         self._outbox = outbox = Outbox()
         self._lease = lease = Lease(self._max_lease_seconds)
         self._poller = poller = Poller(channel, lease, sync, byte_budget, self._rng)

@@ -400,7 +400,10 @@ class Persistence:
         if document["installed"]:
             installed = self._decode_policy(document["installed"], sync.verified)
             sync.installed = replace(
-                installed, min_valid_version=sync.min_valid_version, server_public_key=sync.server_public_key
+                installed,
+                min_valid_version=sync.min_valid_version,
+                server_public_key=sync.server_public_key,
+                observation_scaling=sync.observation_scaling,
             )
         if download := document["download"]:
             sync.download = _decode_download(download, self._decode_policy(download["base"], sync.verified))

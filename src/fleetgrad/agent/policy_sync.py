@@ -4,6 +4,7 @@ import contextlib
 import math
 from dataclasses import dataclass, field, replace
 
+from fleetgrad.agent.observation_scaling import UNKNOWN_SCALING, ObservationScaling
 from fleetgrad.policy.coefficients import Coefficients
 from fleetgrad.policy.spec import PolicySpec
 from fleetgrad.policy.update_codec import UpdateDecodeError, decode_update
@@ -35,6 +36,8 @@ class Policy:
     """Identifies the cluster whose `version` this is."""
     is_stable: bool = False
     """True if the device is held on this version. It soon is too old for a gradient."""
+    observation_scaling: ObservationScaling = UNKNOWN_SCALING
+    """From the provisioning file."""
 
 
 @dataclass
@@ -84,8 +87,14 @@ class Download:
 
 
 class PolicySync:
-    def __init__(self, spec: PolicySpec, server_public_key: bytes = b"") -> None:
+    def __init__(
+        self,
+        spec: PolicySpec,
+        server_public_key: bytes = b"",
+        observation_scaling: ObservationScaling = UNKNOWN_SCALING,
+    ) -> None:
         self.spec = spec
+        self.observation_scaling = observation_scaling
         self.server_public_key = server_public_key
         self.initial = Policy(0, Coefficients(spec.block_size))
         self.verified = self.initial
@@ -214,6 +223,7 @@ class PolicySync:
             self.settings,
             self.may_act,
             self.server_public_key,
+            observation_scaling=self.observation_scaling,
         )
 
     def verify_update(self, base: Policy, version: int, data: bytes, policy_digest: bytes) -> Policy | None:

@@ -123,8 +123,6 @@ class AgentRuntime:
             self._resources = resources.pop_all()
         if isinstance(source, LatestGradient):
             source.state_directory = source.state_directory or state_directory
-            source.observation_offset = identity.observation_offset
-            source.observation_scale = identity.observation_scale
 
     def __enter__(self) -> Self:
         if self._is_stopping.is_set():

@@ -66,9 +66,6 @@ class LatestGradient:
         """For `AgentRuntime` to report."""
         self.state_directory: Path | None = None
         """Where `Actor` saves its state. `AgentRuntime` replaces None by its own directory."""
-        self.observation_offset: tuple[float, ...] = ()
-        self.observation_scale: tuple[float, ...] = ()
-        """`AgentRuntime` sets these two from the provisioning file."""
         self._gradients: deque[tuple[Gradient, Callable[[], bool]]] = deque(maxlen=1)
 
     def put_gradient(self, gradient: Gradient, delete_copy: Callable[[], bool] = lambda: True) -> None:

@@ -76,7 +76,11 @@ class StableSync:
     def _add_context(self, policy: Policy) -> Policy:
         sync = self._sync
         return replace(
-            policy, settings=sync.settings, may_act=sync.may_act, server_public_key=sync.server_public_key
+            policy,
+            settings=sync.settings,
+            may_act=sync.may_act,
+            server_public_key=sync.server_public_key,
+            observation_scaling=sync.observation_scaling,
         )
 
     def record_permission(self, may_act: bool) -> None:

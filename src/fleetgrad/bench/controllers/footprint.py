@@ -33,7 +33,7 @@ def measure_footprint(provisioning_path: Path, episode_count: int) -> dict[str, 
     import_megabytes = _read_peak_megabytes()
     identity, rng = read_identity(provisioning_path), np.random.default_rng(0)
     spec, basis = identity.spec, BlockBasis(identity.spec)
-    actor = Actor(basis, episode_count, discount=1.0)
+    actor = Actor(basis, episode_count, discount=1.0, is_scaled=True)
     # The most expensive policy to keep and to reconstruct: every block has been trained.
     deltas = {index: rng.integers(-2, 3, spec.block_size) for index in range(spec.block_count)}
     coefficients = Coefficients(spec.block_size).add_deltas(deltas)
