@@ -1,11 +1,13 @@
 """Open bugs of the agent."""
 
+import copy
 import errno
 import itertools
 
 import pytest
 
 from fleetgrad.coordinator.entries import Revocation
+from fleetgrad.coordinator.rollout import create_rollout
 from tests.agent import test_lease
 from tests.agent.harness import HOUR, SMALL_SPEC, Controller, World
 from tests.agent.test_budget import restart_with_unanswered_fetches_on_a_full_disk
@@ -76,3 +78,14 @@ def test_revocation_on_a_read_only_disk_outlasts_a_reboot_and_a_fork():
     rebooted = Controller(World(SMALL_SPEC), store=device.store)
     rebooted.world.run_for(HOUR)
     assert not may_act(rebooted)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="lease-5: the snapshot has the lease and clock")
+def test_memory_snapshot_does_not_undo_a_stop():
+    device = Controller(world := World(SMALL_SPEC))
+    world.run_until(lambda: may_act(device), 60)
+    snapshot, snapshot_time = copy.deepcopy(device.agent, {id(device): device}), device.get_clock_time()
+    world.commit_entry(create_rollout(0.0))
+    world.run_until(lambda: not may_act(device), HOUR)
+    snapshot.poll(snapshot_time + 1, False)
+    assert not snapshot.get_policy(snapshot_time + 1).may_act

@@ -22,3 +22,5 @@ A machine that resumes from a snapshot has the lease of the snapshot's time. Onl
 | A hypervisor's generation ID | Only some hypervisors and kernels expose it, and not to a container's checkpoint. It could not be tested here, and was not built |
 
 So without that ID, the resumed device equals one that was never stopped and whose clock was corrected, and no fix is possible.
+
+**Test.** The expected failure `test_memory_snapshot_does_not_undo_a_stop` in `tests/known_issues/test_clients.py`.

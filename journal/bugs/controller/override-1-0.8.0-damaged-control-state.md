@@ -14,5 +14,7 @@ The setpoints then still bracket the override.
 - **Result:** a model tester found that a cooling override of 19 °C then had a cooling setpoint of 26 °C in cold weather, instead of 20 °C. That breaks the promise that an override
   with a damaged state holds within 1 K, and the attempt had to weaken `test_setpoints_bracket_the_override_for_any_log_of_an_earlier_release`.
 - **No fix keeps that promise:** without the files, a heating setback and a cooling override of the same temperature have the same inputs, and only the first may exceed the bracket.
-  A third copy would only move the fault.
+  Also, every pair of setpoints that holds 12 °C within 1 K has a cooling setpoint of at most 13 °C, so the symptom is what the promise requires.
+- **Second attempt (not kept):** each day's log also held the state, and replaced the two files. The expected failure passed, but five cases of `test_controller_upgrade.py` that require the bracket failed.
+  They would have to damage the day's file too, which only moves the bug to three files that every call writes together. With that file damaged, the previous day's outdated mode would also replace the bracket.
 - **Test:** the expected failure `test_setback_keeps_its_mode_if_both_copies_of_the_state_are_damaged` in `tests/known_issues/test_controller.py`.

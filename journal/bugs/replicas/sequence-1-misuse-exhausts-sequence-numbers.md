@@ -1,6 +1,6 @@
 # sequence-1: a leaked key can use up a device's sequence numbers
 
-Open. It came with the bound on space (journal/decisions/bounded-archive.md). It is unfixed, not unfixable: an epoch in each submission's ID would fix it, and has not been attempted.
+Open. It came with the bound on space (journal/decisions/bounded-archive.md). No code was tried. An epoch in each submission's ID would fix it, but not for released firmware, as the review below shows.
 
 An archive keeps at most 64 ranges of used numbers for each device, and closes the smallest gaps beyond that. Someone with the device's key
 can halve each of the 63 open gaps, wait until those numbers have joined the ranges, and repeat. After about 15 repetitions and 1,000

@@ -24,3 +24,17 @@ But four failed the test of an accelerating decline, with 19 refusals in 1,436 p
 Limiting the margin while a drop is hidden changed nothing. Consecutive pairs alone left every fourth at 0.60 to 0.75, on outliers that began with the first episode.
 
 The known issue stays: outliers that precede every episode of the policy, and high ones, still delay a refusal. Good policies with almost no noise are still refused more often than in 0.7.0.
+
+## The remainder is no regression
+
+These are the inputs of the expected failure: 100 episodes without permission, which contain the outliers, and then 50 with a harmful policy. Each cell is the mean number in which the policy acts, on 10 seeds. The test's limit is 13.
+
+| Check | 1e9 every 7th | -1e9 every 7th | -1e9 every 21st | No outliers |
+|---|---|---|---|---|
+| 0.7.0 | 50 | 50 | 50 | 10 |
+| **Today** | 48 | 49 | 42 | 8 |
+| Attempt: ignore the episodes without permission | 48 | 48 | 48 | 48 |
+| Attempt: the scale is at most that of the policy's own returns | 10 | 43 | 43 | 8 |
+
+The second attempt fixes high outliers, but fails two tests in `tests/agent/test_return_check.py`. A good policy that gains in a monthly event acts in 0.926 of its episodes, against a limit of 0.95,
+and a repaired one in 18 of 20, against 19. It was not kept.
