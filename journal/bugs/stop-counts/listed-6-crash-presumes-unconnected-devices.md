@@ -12,4 +12,7 @@ Open. Found by reading. The count is too high, never too low, and `--wait` does 
 | Sync the ring before a device's first grant | A disk write on the path of a reconnection storm, and a lost disk still loses the record |
 | Trust the ring if the machine's boot ID is unchanged | It covers only a crash of the process. A volume that is rolled back or remounted within one boot would hide acting devices. The header's sector has no free field, and release 0.8.0 reads any value of `is_closed` as a clean end |
 
+Without a synced write before the first reply, a device that never connected and one whose only request was lost leave the same bytes on every disk.
+After a power loss, an exact count is therefore impossible, and only the present one is safe.
+
 **Test.** tests/known_issues/test_table_counts.py, as an expected failure.

@@ -27,7 +27,11 @@ It now succeeds if no online device is left, and the last stop has the same labe
 **Partly undone.** The chosen time and the rule for repeated stops both gave wrong answers (stop-12, stop-13). A restore now awaits every device without a report, and that rule is deleted.
 So this bug is open for a restore at which over 5% of the counted devices stay offline. The wait then exits with 1, which is the safe error.
 
-**Test.** tests/server/devices/test_presumed_lease_wait.py. The case `restore` of the offline majority is a strict expected failure.
+**Test.** tests/server/devices/test_presumed_lease_wait.py. The offline majority after each fault is a strict expected failure.
 
 **Reruns.** In the tester's scripts, `rollout show --wait` now exits with 0 after the restore and after the rejoin. `rollout set 0 --wait --timeout-seconds 10`, a minute after the restore, still exits with 1:
 a repeated stop awaits every device that may be online, and the 10 minutes had not passed.
+
+**No safe fix exists.** Take two fleets with the same log. In one, the silent devices are switched off. In the other, they act and lack the new address. Every replica receives the same requests in both,
+so a rule that succeeds in the first is a wrong answer in the second. Three rules with thresholds were tried, and gave stop-12, stop-15 and stop-17. The control group is no exception, because a takeover lacks unconfirmed shares.
+[The present rule](../../decisions/wait-needs-evidence.md) fails until the devices report or the lost leases expire, and its error says what to do.

@@ -19,7 +19,13 @@ from fleetgrad.cli.admin_options import (
 )
 from fleetgrad.cli.output import JsonOption, create_application, print_result
 from fleetgrad.cli.rollout_report import CommittedRollout, add_report_command
-from fleetgrad.cli.stop_wait import TimeoutOption, WaitingCommand, WaitOption, wait_for_stop
+from fleetgrad.cli.stop_wait import (
+    KnownDevicesOption,
+    TimeoutOption,
+    WaitingCommand,
+    WaitOption,
+    wait_for_stop,
+)
 from fleetgrad.coordinator.job import Job
 from fleetgrad.envs.buildings.calendar import Calendar
 from fleetgrad.errors import FleetgradError, InputError
@@ -66,7 +72,7 @@ def _describe_rollout(summary: RolloutSummary, as_json: bool) -> dict[str, Any]:
         }
         if summary.stop:
             document["stop"] = msgspec.structs.asdict(summary.stop)
-            for name in ("unix_time", "labels", "last_entry_index"):
+            for name in ("unix_time", "labels", "last_entry_index", "is_awaiting_reports"):
                 del document["stop"][name]
         document["shares"] = [_create_row(s, labels=s.labels, fraction=s.fraction) for s in summary.shares]
         document["labels"] = [_create_row(row, label=f"{row.key}={row.value}") for row in summary.labels]
@@ -85,6 +91,7 @@ def set_rollout(
     ramp_seconds: Annotated[float, typer.Option(help="Spread the change evenly over this time.")] = 0,
     wait_share: WaitOption = None,
     timeout_seconds: TimeoutOption = None,
+    ignores_unknown_devices: KnownDevicesOption = False,
     reason: ReasonOption = "",
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
@@ -98,7 +105,9 @@ def set_rollout(
         first_index, last_index = results[0].head_index, results[-1].head_index
         document: dict[str, Any] = {"entry_index": last_index}
         if wait_share is not None:
-            summary = wait_for_stop(client, wait_share, timeout_seconds, first_index, labels, last_index)
+            summary = wait_for_stop(
+                client, wait_share, timeout_seconds, first_index, labels, last_index, ignores_unknown_devices
+            )
             document |= _describe_rollout(summary, as_json)
         else:
             try:
@@ -149,6 +158,7 @@ def set_canary(
 def print_rollout(
     wait_share: WaitOption = None,
     timeout_seconds: TimeoutOption = None,
+    ignores_unknown_devices: KnownDevicesOption = False,
     directory: DirectoryOption = DEFAULT_DIRECTORY,
     as_json: JsonOption = False,
 ) -> None:
@@ -157,7 +167,9 @@ def print_rollout(
     summary = (
         client.summarize_rollout()
         if wait_share is None
-        else wait_for_stop(client, wait_share, timeout_seconds)
+        else wait_for_stop(
+            client, wait_share, timeout_seconds, ignores_unknown_devices=ignores_unknown_devices
+        )
     )
     print_result(_describe_rollout(summary, as_json), as_json)
 

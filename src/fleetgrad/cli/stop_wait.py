@@ -1,6 +1,7 @@
 """`--wait`: showing a stop's acknowledgements until a share of the online devices has stopped.
 
 Invariant: success rests only on acknowledgements of the command's own devices, never on their silence.
+A device that the counts may lack prevents it, unless the operator excludes such devices.
 """
 
 import math
@@ -39,6 +40,16 @@ WaitOption = Annotated[
 TimeoutOption = Annotated[
     float | None, typer.Option("--timeout-seconds", min=0, help="With --wait: exit with 1 after this long.")
 ]
+KnownDevicesOption = Annotated[
+    bool,
+    typer.Option(
+        "--known-devices-only", help="With --wait after a fork: ignore devices whose enrolment is lost."
+    ),
+]
+_LOST_REPORTS_ADVICE = (
+    "; a device whose report is lost is awaited until it reports or its lease expires. Check that those of "
+    "`rollout devices --unstopped` can reach this cluster, or pass a lower share to --wait if they are off"
+)
 
 
 class WaitingCommand(TyperCommand):
@@ -98,6 +109,7 @@ def wait_for_stop(
     entry_index: int = 0,
     labels: dict[str, str] | None = None,
     last_entry_index: int = 0,
+    ignores_unknown_devices: bool = False,
 ) -> RolloutSummary:
     """Wait for the command at `entry_index`, by default the last stop. Print the progress on standard error.
 
@@ -107,7 +119,7 @@ def wait_for_stop(
     deadline = math.inf if timeout_seconds is None else start_time + timeout_seconds
     request = SummarizeRollout(stop_index=entry_index, stop_labels=labels, last_stop_index=last_entry_index)
     while True:
-        request_time, is_complete, is_stalled = time.monotonic(), False, False
+        request_time, is_complete, is_stalled, advice = time.monotonic(), False, False, ""
         try:
             summary = _read_summary(client, request)
             stop = summary.stop or StopProgress(0, 0.0)
@@ -115,15 +127,25 @@ def wait_for_stop(
                 request = SummarizeRollout(None, stop.entry_index, stop.labels, stop.last_entry_index)
             text = _format_progress(stop, summary)
             is_complete = is_share_stopped(stop, share)
-            is_stalled = stop.stopped_count == stop.expected_count and not stop.unreported_count
+            is_stalled = stop.stopped_count == stop.expected_count and not (
+                stop.unreported_count and stop.is_awaiting_reports
+            )
+            advice = _LOST_REPORTS_ADVICE if stop.unreported_count else ""
         except UnavailableError as error:
             text = f"the counts are unavailable: {error}"
         now = time.monotonic()
         if text != printed_text or now >= print_time + _MAX_SILENCE_SECONDS:
             typer.echo(f"{now - start_time:4.0f} s  {text}", err=True)
             print_time, printed_text = now, text
+        if is_complete and stop.may_omit_devices and not ignores_unknown_devices:
+            raise FleetgradError(
+                f"the stop stays committed, and {text}, but a restore without --take-over may have lost "
+                "enrolments. Such devices get no stop, and may act for 31 days after that restore. "
+                "Enrol them again, and then wait with --known-devices-only"
+            )
         if is_complete:
             return summary
+        text += advice
         if entry_index and is_stalled and not stop.stopped_count + stop.offline_stopped_count:
             text += "; to await only the devices of the last stop or restore, use `rollout show --wait`"
         if now >= deadline:

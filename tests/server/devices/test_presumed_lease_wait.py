@@ -7,15 +7,15 @@ from functools import partial
 import pytest
 from msgspec.structs import replace
 
+from fleetgrad.cli import stop_wait
+from fleetgrad.coordinator.entries import MAX_ISOLATION_SECONDS, RestoreKind, Revocation
 from fleetgrad.coordinator.rounds import compute_round
 from fleetgrad.errors import FleetgradError
+from fleetgrad.server.devices.permissions import EXPIRY_SECONDS
 from tests.server.devices.test_stop_wait import HOSPITALS, NORTH, SOUTH, Fleet, pass_rounds
 
 FAULTS = ["restore", "rejoin", "rejoin and rollback"]
-RESTORE_FAILURE = pytest.mark.xfail(
-    strict=True, raises=FleetgradError, reason="stop-9: a restore awaits every device whose report is lost"
-)
-FAULTS_WITH_OFFLINE_MAJORITY = [pytest.param("restore", marks=RESTORE_FAILURE), *FAULTS[1:]]
+LOST_REPORTS_ERROR = " of them may be online, because their reports are lost.* can reach this cluster"
 
 
 def create_stopped_fleet(directory, monkeypatch, fault, online_indexes):
@@ -52,7 +52,12 @@ def test_first_acknowledgement_after_lost_reports_is_no_success(tmp_path, monkey
         fleet.wait_for_stop()
 
 
-@pytest.mark.parametrize("fault", FAULTS_WITH_OFFLINE_MAJORITY)
+LOST_REPORTS_FAILURE = pytest.mark.xfail(
+    strict=True, raises=FleetgradError, reason="stop-9: a wait includes every device whose report is lost"
+)
+
+
+@pytest.mark.parametrize("fault", ["none", *(pytest.param(f, marks=LOST_REPORTS_FAILURE) for f in FAULTS)])
 def test_wait_without_a_timeout_succeeds_with_an_offline_majority(tmp_path, monkeypatch, fault):
     fleet = create_stopped_fleet(tmp_path, monkeypatch, fault, range(4))
     monkeypatch.setattr(time, "sleep", lambda _: pass_rounds(fleet, range(4)))
@@ -67,15 +72,14 @@ def test_wait_without_a_timeout_succeeds_with_an_offline_majority(tmp_path, monk
 def test_fleet_that_cannot_reach_the_cluster_is_no_success(tmp_path, monkeypatch, fault, early_indexes):
     fleet = create_stopped_fleet(tmp_path, monkeypatch, fault, range(8))
     pass_rounds(fleet, early_indexes)
-    with pytest.raises(FleetgradError, match=r"2[34] devices went offline"):
+    with pytest.raises(FleetgradError, match=f"2[34]{LOST_REPORTS_ERROR}"):
         fleet.wait_for_stop(timeout_seconds=None)
     fleet.poll_devices(range(5))
     fleet.poll_devices(range(5))
     with pytest.raises(FleetgradError, match="19 of them may be online"):
         fleet.wait_for_stop()
-    device_count = 23 if fault == "restore" else 8
-    pass_rounds(fleet, range(device_count))
-    assert fleet.wait_for_stop().stopped_count == device_count
+    pass_rounds(fleet, range(23))
+    assert fleet.wait_for_stop().stopped_count == 23
 
 
 @pytest.mark.parametrize("fault", FAULTS)
@@ -108,9 +112,8 @@ def test_wait_succeeds_only_after_the_online_devices_have_stopped(tmp_path, monk
         if stopped_indexes != set(online_indexes):
             with pytest.raises(FleetgradError):
                 fleet.wait_for_stop()
-    if fault == "restore":  # it awaits every device
-        pass_rounds(fleet, online_indexes := range(23))
-    assert fleet.wait_for_stop().stopped_count == len(online_indexes)
+    pass_rounds(fleet, range(23))
+    assert fleet.wait_for_stop().stopped_count == 23
 
 
 @pytest.mark.parametrize("fault", ["none", "restore", "rejoin"])
@@ -170,20 +173,71 @@ def test_restore_awaits_devices_that_never_reach_the_cluster(
         fleet.restore_cluster()
     pass_rounds(fleet, range(reachable_count))
     pass_rounds(fleet, range(reachable_count))
-    with pytest.raises(FleetgradError, match=f" {24 - reachable_count} devices went offline"):
+    with pytest.raises(FleetgradError, match=f" {24 - reachable_count}{LOST_REPORTS_ERROR}"):
         fleet.wait_for_stop(timeout_seconds=None)
     with pytest.raises(FleetgradError):
         fleet.wait_for_stop(fleet.set_share(0.0), {})
 
 
-def test_later_stop_does_not_await_devices_that_are_offline_since_a_restore(tmp_path, monkeypatch):
-    fleet = create_stopped_fleet(tmp_path, monkeypatch, "restore", range(4))
+def stop_online_devices(fleet, online_indexes):
+    """Let every device act, stop them all 20 minutes later, and return the progress of a wait."""
     fleet.set_share(1.0)
-    pass_rounds(fleet, range(4))
-    pass_rounds(fleet, range(4))
+    pass_rounds(fleet, online_indexes)
+    pass_rounds(fleet, online_indexes)
     index = fleet.set_share(0.0)
-    fleet.poll_devices(range(4))
-    assert fleet.wait_for_stop(index, {}).stopped_count == 4
+    fleet.poll_devices(online_indexes)
+    return fleet.wait_for_stop(index, {})
+
+
+@pytest.mark.parametrize("fault", ["restore", "rejoin"])
+def test_later_stop_awaits_a_device_without_a_report_until_its_lease_expires(tmp_path, monkeypatch, fault):
+    """stop-17."""
+    fleet = create_stopped_fleet(tmp_path, monkeypatch, fault, range(4))
+    with pytest.raises(FleetgradError, match=f"20{LOST_REPORTS_ERROR}"):
+        stop_online_devices(fleet, range(4))
+    fleet.pass_time(EXPIRY_SECONDS + MAX_ISOLATION_SECONDS)
+    assert stop_online_devices(fleet, range(4)).stopped_count == 4
+
+
+@pytest.mark.parametrize("fault", ["restore", "rejoin"])
+def test_later_stop_does_not_await_offline_devices_that_have_reported(tmp_path, monkeypatch, fault):
+    fleet = create_stopped_fleet(tmp_path, monkeypatch, fault, range(4))
+    fleet.set_share(1.0)
+    fleet.poll_devices(range(24))
+    stop = stop_online_devices(fleet, range(4))
+    assert (stop.stopped_count, stop.offline_unstopped_count) == (4, 20)
+
+
+def test_wait_includes_offline_devices_until_it_has_the_records_of_a_majority(tmp_path, monkeypatch):
+    fleet = Fleet(tmp_path, monkeypatch)
+    fleet.serving.is_reachable = False
+    pass_rounds(fleet, range(1, 24))
+    for is_stopped in (False, True):
+        if is_stopped:
+            fleet.set_share(0.0)
+        fleet.clients[0].request(1, stop_token=fleet.fetch_policy(0, gateway_index=1).stop_token)
+    with pytest.raises(FleetgradError, match=r"1 of 1 online .* records of replica-0 are missing"):
+        fleet.wait_for_stop()
+
+
+def test_wait_in_a_fork_needs_the_expiry_or_the_exclusion_of_unknown_devices(tmp_path, monkeypatch):
+    """stop-17."""
+    fleet = Fleet(tmp_path, monkeypatch)
+    fleet.restore_cluster(RestoreKind.COPY)
+    fleet.poll_devices(range(24))
+    with pytest.raises(FleetgradError, match=r"24 of 24 .* lost enrolments.*--known-devices-only"):
+        fleet.wait_for_stop()
+    assert stop_wait.wait_for_stop(fleet, 1, 0, ignores_unknown_devices=True).stop.stopped_count == 24
+    fleet.set_share(1.0)
+    fleet.poll_devices(range(24))
+    fleet.coordinator.commit(Revocation([24]))
+    fleet.poll_devices([23])
+    assert fleet.wait_for_stop().stopped_count == 1
+    fleet.pass_time(30 * 86400)
+    with pytest.raises(FleetgradError, match="lost enrolments"):
+        stop_online_devices(fleet, range(4))
+    fleet.pass_time(2 * 86400)
+    assert stop_online_devices(fleet, range(4)).stopped_count == 4
 
 
 def test_stop_does_not_succeed_by_an_earlier_one_with_the_same_labels(tmp_path, monkeypatch):
@@ -200,8 +254,8 @@ def test_stop_does_not_succeed_by_an_earlier_one_with_the_same_labels(tmp_path, 
         fleet.wait_for_stop(fleet.set_share(0.0), {})
 
 
-@pytest.mark.xfail(strict=True, reason="stop-15: after a rejoin, one report starts the time for polls")
 def test_rejoin_awaits_devices_that_never_reach_the_cluster(tmp_path, monkeypatch):
+    """stop-15."""
     fleet = create_stopped_fleet(tmp_path, monkeypatch, "rejoin", range(24))
     pass_rounds(fleet, [0])
     pass_rounds(fleet, [0])

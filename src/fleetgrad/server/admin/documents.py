@@ -240,6 +240,10 @@ class StopProgress(msgspec.Struct):
     """With `entry_index`, they identify a `rollout set`."""
     unreported_count: int = 0
     """Those of `offline_unstopped_count` that may be online, because their reports may be lost."""
+    is_awaiting_reports: bool = False
+    """Those have yet to have the time for three polls."""
+    may_omit_devices: bool = False
+    """A device whose enrolment a restore lost may hold a lease, and is in no count."""
 
     @property
     def expected_count(self) -> int:

@@ -7,6 +7,8 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 _MAX_SPAN_COUNT = 32
+_MAX_CRASH_ENTRY_COUNT = 20
+"""The entries that may be committed between a crash of every worker and the start of the first one."""
 
 
 class Span(NamedTuple):
@@ -60,6 +62,21 @@ def list_worker_gaps(spans: list[Span], end_index: int) -> list[Gap]:
         covered_index, previous_id = max(covered_index, span.end_index), span.run_id
     gaps.append(Gap(covered_index, end_index))
     return [Gap(first, min(end, end_index)) for first, end in gaps if first < min(end, end_index)]
+
+
+def find_lost_history(coverage: Coverage) -> Gap:
+    """Return the last range of heads for which the reports of every worker may be lost.
+
+    A new table lacks those before its first span, and an old copy of a table those after its last span.
+    """
+    lost_history, covered_index = Gap(0, 2**32 - 1), None
+    for span in sorted(span for spans in coverage.values() for span in spans if span.run_id):
+        if covered_index is None or (
+            not span.predecessor_id and span.first_index > covered_index + _MAX_CRASH_ENTRY_COUNT
+        ):
+            lost_history = Gap(covered_index or 0, span.first_index + 1)
+        covered_index = max(covered_index or 0, span.end_index)
+    return lost_history
 
 
 def merge_gaps(gaps: Iterable[Gap]) -> list[Gap]:

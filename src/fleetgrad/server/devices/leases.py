@@ -38,8 +38,10 @@ class TableView(NamedTuple):
     unix_time: float = 0.0
     last_grant_indexes: Mapping[int, int] = {}
     """By the index of a recent stop: its `find_last_grant_index` when the table applied it."""
-    contact_start_time: float | None = 0.0
-    """From when the devices have reached this table, or None. Reports from before then may be lost."""
+    lost_history: Gap = Gap(0, 0)
+    """See `find_lost_history`."""
+    majority_end_index: int = 2**32 - 1
+    """The records of a majority of the replicas reach this head."""
 
 
 class DeviceStates(NamedTuple):
@@ -127,11 +129,7 @@ def classify_devices(view: TableView, rows: Rows) -> DeviceStates:
         (agent_indexes <= log.restored_count)
         & (acknowledged_indexes < log.restore_index)
         & (revocation_indexes - 1 >= log.restore_index)  # 0 wraps around
-        & (
-            never_expires
-            | (~has_report & (revocation_indexes == 0))
-            | (log.elapsed_seconds < log.restore_expiry_seconds)
-        )
+        & (never_expires | (~has_report & (revocation_indexes == 0)) | log.may_have_lost_leases)
     )
     if log.key_index:
         # The replaced key's holder can forge acknowledgements, and renew a lease until the device follows.

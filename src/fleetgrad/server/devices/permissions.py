@@ -118,7 +118,6 @@ class LogSummary(msgspec.Struct):
     rollback_index: int = 0
     promotion_index: int = 0
     restore_index: int = 0
-    restore_unix_time: float = 0.0
     restored_count: int = 0
     """The devices that the cluster before the last restore can have known."""
     may_lack_enrolments: bool = False
@@ -150,13 +149,19 @@ class LogSummary(msgspec.Struct):
     """By ID, in the order of the slots: the command of each ramp that ran at the last command."""
     changes: list[tuple[int, int]] = []
     """(version, index): a device that has seen the version has been answered from at least the index."""
-    active_count: int = 0
-    restored_active_count: int = 0
-    """`Round.active_count` of the last round, and of the last one before `restore_index`."""
+
+    @property
+    def may_have_lost_leases(self) -> bool:
+        """Whether a lease that the cluster before the last restore granted can still be valid."""
+        return self.elapsed_seconds < self.restore_expiry_seconds
+
+    @property
+    def may_have_unknown_devices(self) -> bool:
+        """Whether a device whose enrolment a restore lost can still hold a lease."""
+        return self.may_lack_enrolments and self.may_have_lost_leases
 
     def get_expired_leases(self) -> ExpiredLeases:
-        has_expired = self.elapsed_seconds >= self.restore_expiry_seconds
-        restore = (self.restore_index, self.restored_count) if has_expired else (0, 0)
+        restore = (0, 0) if self.may_have_lost_leases else (self.restore_index, self.restored_count)
         return ExpiredLeases(self.expiry.expired_index, self.default_expiry.expired_index, *restore)
 
     def apply_expired_leases(self, leases: ExpiredLeases) -> None:
@@ -254,7 +259,6 @@ class Permissions:
         match body:
             case Round():
                 log.record_round(entry.index, body.elapsed_seconds)
-                log.active_count = body.active_count
             case Genesis():
                 is_stop = self._set_rollout(body.rollout, entry.index, entry.index)
             case _ if isinstance(body, RolloutEntry) and body.is_ramp_step:
@@ -289,17 +293,13 @@ class Permissions:
             log.stop_unix_time = command.unix_time
         if entry.is_restore:
             log.restore_index, log.restored_count = entry.index, log.device_count
-            log.restore_unix_time, log.restored_active_count = entry.unix_time, log.active_count
-            log.may_lack_enrolments = self._may_lack_enrolments() or not (
+            log.may_lack_enrolments = log.may_have_unknown_devices or not (
                 isinstance(body, Restore) and body.kind == RestoreKind.TAKEOVER
             )
             log.restore_expiry_seconds = math.inf
         if isinstance(body, PermissionChange):
             log.record_change(entry)
         log.head_index, log.version = entry.index, max(log.version, entry.step.version if entry.step else 0)
-
-    def _may_lack_enrolments(self) -> bool:
-        return self.log.may_lack_enrolments and self.log.elapsed_seconds < self.log.restore_expiry_seconds
 
     def _set_rollout(self, rollout: Rollout | None, index: int, command_index: int) -> bool:
         """Return True if a device leaves the rollout, now or during a ramp."""
@@ -354,7 +354,7 @@ class Permissions:
             log.label_column_count += 1
         for i, hashes in zip_longest(range(log.label_column_count), enrolled.label_hashes, fillvalue=0):
             columns.set_values(f"label_{i}", rows, hashes)
-        if self._may_lack_enrolments():
+        if log.may_have_unknown_devices:
             log.restored_count = log.device_count
         if key is not None and key == enrolled.rollout_key:
             columns.set_values("threshold", rows, enrolled.thresholds)

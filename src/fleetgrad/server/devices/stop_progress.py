@@ -7,8 +7,9 @@ Invariant: each of these devices that may hold a lease counts against the comman
 and however long it is silent. Only an own device counts for it, by an acknowledgement that ended a lease.
 A device that may be one of them, but is not known to be, counts only against it.
 A presumed lease counts against the command like a recorded one, and for it if the device was in the rollout.
-A device whose report may be lost counts as online until it has had the time for three polls.
-If a restore lost it, the device counts as having been online at that restore.
+
+A wait omits such a device only on evidence that it was offline from before the command. Where its last report
+may be lost, silence is no evidence: it is awaited until it reports, or until the lease of that time expires.
 """
 
 import numpy as np
@@ -19,7 +20,7 @@ from fleetgrad.server.devices.columns import Columns, map_chunks
 from fleetgrad.server.devices.commands import StopSelection
 from fleetgrad.server.devices.coverage import Gap
 from fleetgrad.server.devices.labels import match_labels
-from fleetgrad.server.devices.leases import DeviceStates, TableView, overlap_gaps
+from fleetgrad.server.devices.leases import MIN_LEASE_RELEASE, DeviceStates, TableView, overlap_gaps
 from fleetgrad.server.devices.permissions import Permissions
 from fleetgrad.storage.archive import Archive
 
@@ -101,13 +102,42 @@ def _has_presumed_lease(view: TableView, rows: slice, command_index: int) -> Boo
     return overlap_gaps(gaps, start_indexes, end_indexes)
 
 
-def _is_awaiting_reports(view: TableView) -> bool:
-    """Return whether a device that is online can still lack a report in the table."""
-    start_time = view.creation_time if view.contact_start_time is None else view.contact_start_time
-    outage_start_time, outage_end_time = view.permissions.log.outage_times
-    if outage_start_time < start_time + view.unix_time - view.min_polling_time:
-        start_time = max(start_time, outage_end_time)
-    return start_time > view.min_polling_time
+def _may_lack_last_report(view: TableView, rows: slice, command_index: int) -> BoolArray:
+    """Return whether each device may hold a lease from a request whose report the table lacks."""
+    log, columns = view.permissions.log, view.permissions.columns
+    report_indexes, first_start_indexes = (
+        view.records["report_index"][rows],
+        columns["first_start_index"][rows],
+    )
+    logged_releases = columns["logged_release"][rows]
+    never_expires = (logged_releases > 0) & (logged_releases < MIN_LEASE_RELEASE)
+    expired_index = min(log.expiry.expired_index, log.default_expiry.expired_index)
+    is_lost_with_tables = (
+        (report_indexes <= view.lost_history.first_index)
+        & (first_start_indexes > 0)
+        & (first_start_indexes < view.lost_history.end_index)
+        & (never_expires | (expired_index < view.lost_history.end_index))
+    )
+    is_lost_with_cluster = (
+        (report_indexes < log.restore_index)
+        & (np.arange(rows.start, rows.stop) <= log.restored_count)
+        & (never_expires | log.may_have_lost_leases)
+    )
+    return np.asarray(is_lost_with_tables | is_lost_with_cluster | (view.majority_end_index < command_index))
+
+
+def is_awaiting_reports(view: TableView, command_index: int, command_time: float) -> bool:
+    """Return whether further reports are due. That only delays a wait's failure, and permits no success."""
+    start_time = max(command_time, view.creation_time, view.permissions.log.outage_times[1])
+    return view.majority_end_index < command_index or start_time > view.min_polling_time
+
+
+def may_omit_devices(view: TableView, selection: StopSelection) -> bool:
+    """Return whether the command would select a device whose enrolment is lost. A revocation would not."""
+    log = view.permissions.log
+    return log.may_have_unknown_devices and (
+        selection.labels is not None or selection.entry_index <= log.rollback_index
+    )
 
 
 def count_devices(
@@ -156,22 +186,17 @@ def count_devices(
     had_lease = has_grant | _has_presumed_lease(view, rows, selection.entry_index)
     is_stopped = has_acknowledged & had_lease & ~is_pending
 
-    is_unreported = (is_pending | is_scheduled) & states.is_presumed & ~has_report
-    is_awaiting_reports = _is_awaiting_reports(view)
-    is_near_restore = log.restore_index > 0 and (
-        selection.entry_index <= log.restore_index
-        or log.restore_unix_time > view.min_polling_time - (view.unix_time - unix_time)
-    )
-    if not is_awaiting_reports and (is_near_restore or view.contact_start_time is None):
-        was_online |= is_unreported  # they may be unable to reach the cluster
+    is_offline = (is_pending | is_scheduled) & ~is_online
     groups = {
         "stopped_count": is_stopped & is_online,
         "online_unstopped_count": is_pending & is_online,
-        "offline_unstopped_count": (is_pending | is_scheduled) & ~is_online,
+        "offline_unstopped_count": is_offline,
         "scheduled_count": is_scheduled & is_online,
         "offline_stopped_count": is_stopped & ~is_online,
-        "silent_count": (is_pending | is_scheduled) & was_online & ~is_online,
-        "unreported_count": is_unreported & is_awaiting_reports,
+        "silent_count": is_offline & was_online,
+        "unreported_count": is_offline
+        & ~was_online
+        & _may_lack_last_report(view, rows, selection.entry_index),
         "resumed_count": is_in_rollout & ~is_leaving & states.is_permitted,
     }
     return {name: int(np.count_nonzero(group)) for name, group in groups.items()}

@@ -22,7 +22,12 @@ from fleetgrad.server.devices.commands import StopSelection
 from fleetgrad.server.devices.labels import HashIndex, Label, hash_label
 from fleetgrad.server.devices.leases import MIN_ROLLOUT_RELEASE, DeviceStates, TableView, classify_devices
 from fleetgrad.server.devices.shares import list_shares
-from fleetgrad.server.devices.stop_progress import count_devices, find_contact_time
+from fleetgrad.server.devices.stop_progress import (
+    count_devices,
+    find_contact_time,
+    is_awaiting_reports,
+    may_omit_devices,
+)
 from fleetgrad.storage.archive import Archive
 
 _MAX_RELEASE_COUNT = 20
@@ -235,6 +240,8 @@ def summarize_rollout(
             stop_time,
             labels=selection.labels,
             last_entry_index=selection.last_entry_index,
+            is_awaiting_reports=is_awaiting_reports(view, selection.entry_index, stop_time),
+            may_omit_devices=may_omit_devices(view, selection),
             **stop_counts,
         )
         if has_stop

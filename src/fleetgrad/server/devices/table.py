@@ -8,6 +8,7 @@ can change it. What a checkpoint lacks is rebuilt from the log, the contact ring
 import contextlib
 import logging
 import os
+import statistics
 import threading
 import time
 from collections.abc import Callable, Iterator, Mapping
@@ -28,6 +29,7 @@ from fleetgrad.server.devices.coverage import (
     Coverage,
     Gap,
     Span,
+    find_lost_history,
     format_worker_name,
     get_replica_name,
     list_worker_gaps,
@@ -91,7 +93,6 @@ class _Checkpoint(msgspec.Struct):
     change_numbers: dict[str, int]
     peer_cursors: dict[str, PageCursor]
     last_grant_indexes: dict[int, int] = {}
-    contact_start_time: float | None = None
 
 
 def _log_checkpoint_failure(future: Future[None]) -> None:
@@ -123,8 +124,6 @@ class DeviceTable:
         """Also held for the entries of `_DEVICE_BODY_TYPES`."""
         self._is_applying_entry = self._has_partial_devices = False
         self._creation_time = time.time()
-        self._contact_start_time: float | None = None
-        """See `TableView`."""
         self._coverage: Coverage = {}
         self._ring_cursors: dict[int, dict[int, RunCursor]] = {}
         self._expired_leases = ExpiredLeases()
@@ -159,7 +158,6 @@ class DeviceTable:
             self.records, self._creation_time = records, checkpoint.creation_time
             self._coverage, self._ring_cursors = checkpoint.coverage, checkpoint.ring_cursors
             self._last_grant_indexes = checkpoint.last_grant_indexes
-            self._contact_start_time = checkpoint.contact_start_time
             self._earlier_numbers = dict(list(checkpoint.change_numbers.items())[-_MAX_EARLIER_ID_COUNT:])
             self._passes = {name: (None, cursor) for name, cursor in checkpoint.peer_cursors.items()}
         else:
@@ -188,7 +186,6 @@ class DeviceTable:
             self._earlier_numbers | {self._table_id: self.records.change_number},
             {name: replace(cursor, first_row=0) for name, (_, cursor) in self._passes.items()},
             self._last_grant_indexes,
-            self._contact_start_time,
         )
         groups = {"permissions": self.permissions.columns, "records": self.records.columns}
         self._checkpoint_time, self._replay_seconds = time.monotonic(), 0.0
@@ -242,14 +239,6 @@ class DeviceTable:
                 contact_time = time.monotonic()
             entry_time = time.monotonic()
         self.permissions.log.apply_expired_leases(self._expired_leases)
-        self._update_contact_start_time()
-
-    def _update_contact_start_time(self) -> None:
-        """A few devices can reach a restored cluster long before the others, which need a changed address."""
-        if self._contact_start_time is None:
-            report_count = np.count_nonzero(self.records.columns["report_index"])
-            if report_count > self.permissions.log.restored_active_count // 2:
-                self._contact_start_time = time.time()
 
     def _apply_entry(self, archive: Archive, entry: Entry) -> None:
         is_command = isinstance(entry.body, RolloutEntry) and not entry.body.is_ramp_step
@@ -265,8 +254,6 @@ class DeviceTable:
             self._record_released_stops()
         if is_command or isinstance(entry.body, Rollback):
             self._record_last_grant(entry.index)
-        if entry.is_restore:
-            self._contact_start_time = None
 
     def _record_last_grant(self, entry_index: int) -> None:
         """After a rollback and during a ramp, later leases overwrite those from before the stop."""
@@ -329,6 +316,14 @@ class DeviceTable:
             and not removal_index
             and all(s.end_index < end_index for s in coverage[name])
         ]
+
+    def _find_majority_end_index(self, coverage: Coverage) -> int:
+        end_indexes: dict[str, int] = {}
+        for worker_name in self._worker_names:
+            if not self._grant_ranges.get(name := get_replica_name(worker_name), (0, None))[1]:
+                end_index = max((span.end_index for span in coverage.get(worker_name, ())), default=0)
+                end_indexes[name] = min(end_index, end_indexes.get(name, end_index))
+        return statistics.median_low(end_indexes.values() or [0])
 
     def get_cursor(self, peer_name: str) -> PageCursor:
         """Return the cursor for the peer's next page."""
@@ -419,5 +414,6 @@ class DeviceTable:
                 time.time() - max(_POLLING_SECONDS / time_scale, _MIN_POLLING_SECONDS),
                 time.time(),
                 self._last_grant_indexes,
-                self._contact_start_time,
+                find_lost_history(coverage),
+                self._find_majority_end_index(coverage),
             )
