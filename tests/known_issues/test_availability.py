@@ -1,5 +1,6 @@
 import json
 import os
+import random
 import subprocess
 import sys
 from pathlib import Path
@@ -7,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from experiments.starved_cluster import JOB, count_rounds
+from fleetgrad.agent.link import Link
 from fleetgrad.deployment.local import LocalCluster
 from fleetgrad.storage.archive import Archive
 from tests.cluster.harness import StorageCluster, wait_until
@@ -46,3 +48,13 @@ def test_replica_catches_up_within_five_times_the_transfer_time_of_its_backlog(t
     with StorageCluster(tmp_path / "cluster") as cluster:
         restart_with_backlog(cluster)
         wait_until(lambda: (report := cluster.fetch_reports().get(C)) and report.is_verified_voter, 20)
+
+
+@pytest.mark.xfail(strict=True, reason="scale-4: the fourth timeout of a new agent is 108 s")
+def test_new_agent_tries_five_replicas_within_100_seconds():
+    """A storm of 3,000,000 needs about that long, and the replicas are idle while the agents wait."""
+    link, send_time = Link(5, random.Random(0)), 0.0
+    for _ in range(4):
+        link.record_failure(now := send_time + link.timeout_seconds)
+        send_time = max(now, link.resume_time)
+    assert send_time < 100

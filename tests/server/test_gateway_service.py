@@ -430,3 +430,62 @@ def test_lost_decision_ends_the_worker_without_an_answer(worker, is_damaged):
         asyncio.run(run_test())
     codes = [outcome.code for reply in worker.replies for outcome in reply.outcomes]
     assert codes == ([] if is_damaged else [OutcomeCode.APPLIED])
+
+
+def send_first_contacts(worker, clients):
+    """Queue each request in a batch of its own. Return the lists of their replies."""
+    admission, replies = worker.service.admission, []
+    for worker.client in clients:
+        replies.append(worker.send_request(admission.receive_datagram, fetch=Fetch(0)))
+        admission._take_known_arrivals()
+    return replies
+
+
+@pytest.mark.parametrize(
+    ("limit_name", "limit", "expected_indexes"),
+    [("MAX_FIRST_CONTACTS", 3, [2, 1, 0]), ("MAX_FIRST_CONTACTS", 2, [2, 1]), ("time", None, [2, 1])],
+)
+def test_newest_first_contacts_are_admitted_first(worker, monkeypatch, limit_name, limit, expected_indexes):
+    async def run_test():
+        async with worker.run_service(), run_in_background(worker.confirm_heads()):
+            await await_condition(lambda: len(worker.replies) == len(expected_indexes))
+        assert worker.replies == [replies[index][0] for index in expected_indexes]  # cookies differ
+        assert not len(worker.service.admission)
+
+    clients = worker.coordinator.clients
+    with monkeypatch.context() as context:
+        if limit_name == "time":
+            context.setattr(time, "monotonic", Mock(return_value=time.monotonic() - 11))
+        else:
+            monkeypatch.setattr(f"fleetgrad.server.gateway.admission.{limit_name}", limit)
+        replies = send_first_contacts(worker, clients[:1])
+    replies += send_first_contacts(worker, clients[1:3])
+    asyncio.run(run_test())
+    assert worker.service._gateway.counters["dropped_first_contact"] == 3 - len(expected_indexes)
+
+
+@pytest.mark.parametrize("pause_seconds", [math.inf, 0.0])
+def test_first_contacts_wait_for_confirmed_requests_until_a_timeout(worker, monkeypatch, pause_seconds):
+    async def run_test():
+        admission, clients = worker.service.admission, worker.coordinator.clients
+        worker.send_request(admission.receive_datagram, fetch=Fetch(0))
+        admission.admit_next_batch()
+        replies = [worker.send_request(fetch=Fetch(0)) for _ in range(10)]
+        send_first_contacts(worker, clients[1:2])
+        answers = asyncio.create_task(worker.service._answer_batch(gateway.take_unconfirmed(), None))
+        async with run_in_background(admission.admit_arrivals()):
+            await await_condition(lambda: not len(admission))
+            await answers
+        assert all(replies)
+
+    def find_agents(*arguments):
+        reply_counts.append(len(worker.replies))
+        return original_find_agents(*arguments)
+
+    gateway, agents, reply_counts = worker.service._gateway, worker.follower.archive.agents, []
+    original_find_agents = agents.find_agents
+    monkeypatch.setattr(agents, "find_agents", find_agents)
+    monkeypatch.setattr("fleetgrad.server.gateway.service.count_slice_rows", lambda *_: 1)
+    monkeypatch.setattr("fleetgrad.server.gateway.admission._MAX_LOOKUP_PAUSE_SECONDS", pause_seconds)
+    asyncio.run(run_test())
+    assert (reply_counts[-1] == 11) == (pause_seconds == math.inf)

@@ -1,5 +1,6 @@
 import asyncio
 import os
+from types import SimpleNamespace
 from unittest.mock import patch
 
 import numpy as np
@@ -7,7 +8,9 @@ import pytest
 
 from fleetgrad.coordinator.entries import Device, Enrolment, Revocation
 from fleetgrad.protocol.envelope import SessionKeys, compute_agent_id, derive_public_key
+from fleetgrad.server.gateway import key_table
 from fleetgrad.server.gateway.key_table import KeyDeriver, KeyTable
+from fleetgrad.server.pacing import SchedulerTotals
 from tests.coordinator.harness import SERVER_PRIVATE_KEY, Client, Coordinator
 from tests.server.harness import await_condition, run_in_background
 
@@ -93,6 +96,31 @@ def test_derivation_pauses_while_the_worker_is_busy(path):
             await await_condition(lambda: table.find_keys(last_record))
 
     asyncio.run(run_test())
+
+
+@pytest.mark.parametrize(
+    ("cpu_share", "run_queue_share", "is_derived"), [(0.4, 0.1, True), (0.9, 0.0, False), (0.15, 0.8, False)]
+)
+def test_derivation_continues_only_while_the_worker_has_spare_time(
+    path, monkeypatch, cpu_share, run_queue_share, is_derived
+):
+    coordinator, table = Coordinator(agent_count=40), KeyTable(path, SERVER_PRIVATE_KEY)
+    deriver, pauses = KeyDeriver(table, coordinator.archive.agents, 0, 1), []
+
+    async def advance_clock(seconds):
+        pauses.append(max(seconds, 0.01))
+        if len(pauses) == 20:
+            raise TimeoutError
+
+    clock = SimpleNamespace(monotonic=lambda: sum(pauses), process_time=lambda: cpu_share * sum(pauses))
+    monkeypatch.setattr(key_table, "time", clock)
+    monkeypatch.setattr(key_table, "asyncio", SimpleNamespace(sleep=advance_clock))
+    monkeypatch.setattr(
+        key_table, "read_scheduler_totals", lambda: SchedulerTotals(run_queue_share * sum(pauses), 0)
+    )
+    with pytest.raises(TimeoutError):
+        asyncio.run(deriver.derive_keys())
+    assert bool(table.find_keys(find_record(coordinator.clients[-1]))) == is_derived
 
 
 def test_record_that_was_read_before_a_revocation_is_revoked():

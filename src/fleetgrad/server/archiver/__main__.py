@@ -26,7 +26,12 @@ from fleetgrad.server.archiver.retention import complete_repository, prune_archi
 from fleetgrad.server.archiver.service import Archiver, BlockedArchiveError, OutdatedArchiveError
 from fleetgrad.server.archiver.sources import find_source_peers
 from fleetgrad.server.archiver.upload import UploadService
-from fleetgrad.server.archiver.verification import is_large_archive, scrub_entries, verify_archive
+from fleetgrad.server.archiver.verification import (
+    is_large_archive,
+    scrub_entries,
+    verify_archive,
+    verify_archive_in_background,
+)
 from fleetgrad.server.connections import create_session, serve_internal_routes
 from fleetgrad.server.files import sync_path
 from fleetgrad.server.heartbeat import Heartbeat, send_heartbeats
@@ -96,7 +101,10 @@ async def _verify_periodically(
             continue
         blocks_copy.clear()
         try:
-            await asyncio.to_thread(verify_archive, path, True, None if is_reported else blocks_copy)
+            if is_reported:
+                await asyncio.to_thread(verify_archive, path)
+            else:
+                await asyncio.to_thread(verify_archive_in_background, path, blocks_copy)
             due_time = time.monotonic() + _VERIFICATION_INTERVAL_SECONDS
         except (sqlite3.OperationalError, QueryCancelledError) as error:
             if isinstance(error, sqlite3.Error) and error.sqlite_errorcode != sqlite3.SQLITE_INTERRUPT:

@@ -1,24 +1,34 @@
 """Verifying a whole archive, at once or in steps. Reads verify only the rows that they use."""
 
 import contextlib
+import logging
+import os
 import threading
 import zlib
 from collections.abc import Iterator
+from concurrent.futures import wait
 from pathlib import Path
 from typing import BinaryIO
 
 from fleetgrad.coordinator.entries import ChainError
+from fleetgrad.process_pool import ProcessPool, ProcessPoolError
 from fleetgrad.server.archiver.derived_tables import find_any_mismatch, verify_recent_rows
 from fleetgrad.server.files import sync_path
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
-from fleetgrad.storage.cancellation import CANCELLATION
+from fleetgrad.storage.cancellation import CANCELLATION, QueryCancelledError
 
 _LARGE_ARCHIVE_BYTES = 30_000_000
 _INSTRUCTIONS_PER_CANCELLATION_CHECK = 10_000
 _SCRUB_STEP_BYTES = 4 << 20
 _SCRUB_STEP_ENTRY_COUNT = 1024
 _SCRUB_BATCH_ENTRY_COUNT = 4
+_CHILD_NICENESS = 10
+"""On a busy core, the child gets a tenth of the time. Its read transaction lets the write-ahead log grow."""
+_CHILD_TIMEOUT_SECONDS = 6 * 3600.0
+_CANCELLATION_POLL_SECONDS = 0.05
+
+logger = logging.getLogger(__name__)
 
 
 def is_large_archive(path: Path) -> bool:
@@ -62,6 +72,29 @@ def verify_archive(path: Path, is_complete: bool = True, is_cancelled: threading
         archive.refresh_state()
         if damage := _find_damage(archive, is_complete):
             raise DamagedArchiveError(f"the archive {path} is damaged: {damage}")
+
+
+def _lower_priority() -> None:
+    os.nice(_CHILD_NICENESS)
+
+
+def verify_archive_in_background(path: Path, is_cancelled: threading.Event) -> None:
+    """Like a complete `verify_archive`, but a child process at a low priority checks a large archive.
+
+    In a thread, the check would hold the GIL for minutes, which the archiver needs for each new entry.
+    """
+    if is_large_archive(path):
+        try:
+            pool = ProcessPool(1, _CHILD_TIMEOUT_SECONDS, _lower_priority)
+            with contextlib.closing(pool):
+                result = pool.submit_call(verify_archive, path)
+                while not wait([result], _CANCELLATION_POLL_SECONDS).done:
+                    if is_cancelled.is_set():
+                        raise QueryCancelledError
+                return result.result()
+        except ProcessPoolError as error:
+            logger.warning("verifying the archive without a child process: %s", error)
+    return verify_archive(path, True, is_cancelled)
 
 
 def scrub_entries(path: Path, first_index: int) -> int:

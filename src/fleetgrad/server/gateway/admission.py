@@ -2,7 +2,8 @@
 
 A first contact costs a lookup, and perhaps an X25519 exchange, before it can be authenticated. Here a
 reconnection storm waits in memory, so the socket's buffer does not overflow and online agents do not
-wait behind it.
+wait behind it. The newest first contacts are admitted first, because an agent whose request has waited
+has left for another replica, which would repeat the work (journal/decisions/overload.md).
 
 Invariant: the worker reads no more datagrams with a session than it can admit. So under overload the kernel
 drops the excess, which costs the worker nothing.
@@ -32,6 +33,10 @@ from fleetgrad.storage.agent_store import AgentStore
 
 MAX_FIRST_CONTACTS = 20_000
 """Up to a few seconds of work. After a longer wait the agent has already tried another replica."""
+_MAX_FIRST_CONTACT_SECONDS = 10.0
+"""An older one is dropped when newer ones arrive: its reply would inflate the agent's timeouts."""
+_MAX_LOOKUP_PAUSE_SECONDS = 0.1
+"""First contacts wait for the answers to confirmed requests, but a batch of them is admitted this often."""
 BATCH_SIZE = 2048
 _COLLECTION_SECONDS = 0.02
 """The pause after the last waiting request is admitted, so that the next ones share a batch."""
@@ -79,6 +84,38 @@ class _ArrivalQueue:
         return join_batches(batches)
 
 
+class _FirstContactQueue(_ArrivalQueue):
+    def __init__(self) -> None:
+        super().__init__()
+        self._add_times: deque[float] = deque()
+        """On the monotonic clock. Like the batches, newest first."""
+
+    def add_batch(self, batch: Arrivals) -> None:
+        if batch:
+            self._batches.appendleft(batch)
+            self._add_times.appendleft(time.monotonic())
+            self._count += len(batch)
+
+    def take_batch(self, max_count: int) -> Arrivals:
+        batch = super().take_batch(max_count)
+        while len(self._add_times) > len(self._batches):
+            self._add_times.popleft()
+        return batch
+
+    def take_excess(self) -> Arrivals:
+        """Remove the oldest requests beyond `MAX_FIRST_CONTACTS` or `_MAX_FIRST_CONTACT_SECONDS`."""
+        batches, min_time = list[Arrivals](), time.monotonic() - _MAX_FIRST_CONTACT_SECONDS
+        while self._batches and (self._count > MAX_FIRST_CONTACTS or self._add_times[-1] < min_time):
+            batch, add_time = self._batches.pop(), self._add_times.pop()
+            kept_count = max(MAX_FIRST_CONTACTS - self._count + len(batch), 0) * (add_time >= min_time)
+            if kept_count:
+                self._batches.append(batch[:kept_count])
+                self._add_times.append(add_time)
+            batches.append(batch[kept_count:])
+            self._count -= len(batch) - kept_count
+        return join_batches(batches)
+
+
 class AdmissionQueue:
     def __init__(
         self,
@@ -95,12 +132,15 @@ class AdmissionQueue:
         self._get_time = get_time
         self._single_arrivals: list[Arrival] = []
         self._arrivals = _ArrivalQueue()
-        self._first_contacts = _ArrivalQueue()
+        self._first_contacts = _FirstContactQueue()
         self._unknown: list[_UnknownContacts] = []
         self._unknown_count = 0
         self._has_arrivals = asyncio.Event()
         self.read_datagrams: Callable[[], tuple[list[bytes], Rows, Rows]] | None = None
         """Returns the socket's datagrams. Each admission calls it, so the listener's pause delays nothing."""
+        self.answering_batch_count = 0
+        """The caller keeps it current. A late answer makes its agent a first contact of the next replica."""
+        self._forced_lookup_time = 0.0
         self.next_confirmation_time = 0.0
         """On the monotonic clock. The caller of `admit_next_batch` keeps it current."""
         gateway.intake.defer_unauthenticated = lambda batch, keys: self._defer_unknown(batch, keys.tolist())
@@ -165,9 +205,12 @@ class AdmissionQueue:
 
     def _load_first_contacts(self) -> list[Arrivals]:
         """Use half a slice, so that answers keep up with first contacts and their follow-up requests."""
+        if self.answering_batch_count and time.monotonic() < self._forced_lookup_time:
+            return []
         time_slice, batches = TimeSlice(SLICE_SECONDS / 2), list[Arrivals]()
         while self._first_contacts and not (batches and time_slice.is_expired):
             batches.append(self._load_sessions(self._first_contacts.take_batch(_LOOKUP_BATCH_SIZE)))
+            self._forced_lookup_time = time.monotonic() + _MAX_LOOKUP_PAUSE_SECONDS
         return batches
 
     def _take_known_arrivals(self) -> list[Arrivals]:
@@ -184,10 +227,9 @@ class AdmissionQueue:
         rows["session_index"] = self._gateway.sessions.find_indexes(rows["envelope"]["agent_id"])
         is_first_contact = has_valid_envelope(rows) & (rows["session_index"] == 0)
         if first_contacts := batch.select_rows(is_first_contact):
-            capacity = max(MAX_FIRST_CONTACTS - len(self._first_contacts), 0)
-            self._first_contacts.add_batch(first_contacts[:capacity])
-            # A refusal would need the session's keys.
-            self._gateway.responder.drop_requests(first_contacts[capacity:], "dropped_first_contact")
+            self._first_contacts.add_batch(first_contacts)
+            if excess := self._first_contacts.take_excess():  # a refusal would need the session's keys
+                self._gateway.responder.drop_requests(excess, "dropped_first_contact")
         return [batch.select_rows(~is_first_contact)]
 
     def _load_sessions(self, batch: Arrivals) -> Arrivals:

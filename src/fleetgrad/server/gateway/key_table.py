@@ -16,6 +16,7 @@ from pathlib import Path
 
 from fleetgrad.coordinator.committed import AgentRecord
 from fleetgrad.protocol.envelope import KEY_SIZE, EnvelopeError, SessionKeys, derive_public_key
+from fleetgrad.server.pacing import read_scheduler_totals
 from fleetgrad.storage.agent_store import AgentStore
 
 _TAG_SIZE = 8
@@ -23,9 +24,15 @@ _RECORD_SIZE = 2 * KEY_SIZE + _TAG_SIZE
 _CHUNK_SIZE = 32
 """This many derivations take about one time slice."""
 _DERIVATION_SHARE = 0.25
-"""Of a worker's time, while it has little else to do."""
-_MAX_BUSY_SHARE = 0.2
+"""Of a worker's time, while it has that to spare."""
+_MAX_BUSY_SHARE = 0.7
+"""Above the steady load of a large fleet, whose keys would otherwise still be missing in a storm."""
 _PAUSE_SECONDS = 0.5
+
+
+def _get_busy_seconds() -> float:
+    """Include the wait for a core, so that an overloaded worker with a small share of one counts as busy."""
+    return time.process_time() + read_scheduler_totals().run_queue_seconds
 
 
 class KeyTable:
@@ -90,8 +97,8 @@ class KeyDeriver:
             self._next_index += self._stride - _CHUNK_SIZE
         return bool(records)
 
-    async def derive_keys(self, get_cpu_seconds: Callable[[], float] = time.process_time) -> None:
-        """Requests have priority: this pauses while they use more than `_MAX_BUSY_SHARE` of a core."""
+    async def derive_keys(self, get_cpu_seconds: Callable[[], float] = _get_busy_seconds) -> None:
+        """Requests have priority: this pauses while they take more than `_MAX_BUSY_SHARE` of the time."""
         while True:
             start_seconds = get_cpu_seconds()
             has_work = self.derive_chunk()

@@ -249,7 +249,11 @@ class GatewayService:
             self._gateway.refuse_exchanges(join_batches([batch, *others]), reason)
             return
         self._contacts.start_run(self._follower.state.head_index)
-        await self._answer_in_slices(batch, may_queue=True)
+        self.admission.answering_batch_count += 1
+        try:
+            await self._answer_in_slices(batch, may_queue=True)
+        finally:
+            self.admission.answering_batch_count -= 1
         if self._queue:
             self._has_queued_exchanges.set()
 
