@@ -17,6 +17,7 @@ import msgspec
 from aiohttp import web
 
 from fleetgrad.config.replica import ReplicaConfig, ReplicaEndpoints
+from fleetgrad.errors import InputError
 from fleetgrad.server.admin.api import UnavailableError
 from fleetgrad.server.admin.queries.reader import ArchiveReader
 from fleetgrad.server.connections import create_document_response, fetch_document
@@ -120,12 +121,17 @@ class DeviceService:
             try:
                 self._table = self._table or self._open_table()
                 return operation(self._table)
-            except (OSError, DamagedArchiveError) as error:
+            except (UnavailableError, InputError):  # a refusal precedes or follows the changes
+                raise
+            except Exception as error:  # any other one, such as MemoryError, can leave an entry half applied
+                table, self._table = self._table, None
                 if (failure := f"cannot update the device table: {error}") != self._failure:
                     logger.warning(failure)
-                if self._table:
-                    self._table.close()
-                self._table, self._failure = None, failure
+                self._failure = failure
+                if table:
+                    table.close()
+                if not isinstance(error, OSError | DamagedArchiveError):
+                    raise
                 raise UnavailableError(failure) from error
             finally:
                 self._operation_time = math.inf
