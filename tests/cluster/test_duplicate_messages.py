@@ -43,6 +43,30 @@ def test_only_a_slow_stream_with_copies_is_reset(
     assert resets == {reset_time: {inode} for reset_time in expected_reset_times}
 
 
+@pytest.mark.parametrize(
+    ("bytes_per_second", "leader_index", "copy_seconds", "expected_reset_times"),
+    [
+        pytest.param(800_000, 1_060, 60, [11, 12, 13], id="two messages remain"),
+        pytest.param(800_000, 1_420, 60, [47, *range(48, 68)], id="20 messages remain"),
+        pytest.param(2_000_000, 1_420, 20, [], id="the copies end before 20 resets would"),
+    ],
+)
+def test_fast_link_is_reset_once_its_copies_cost_more_than_the_resets(
+    monkeypatch, bytes_per_second, leader_index, copy_seconds, expected_reset_times
+):
+    """quorum-6: each message has 20 entries. The first arrives after 5 s, and the others after its copies."""
+    now, detector, reset_times, last_index = 0, duplicate_messages.DuplicateDetector(), [], 1_000
+    monkeypatch.setattr(duplicate_messages, "time", SimpleNamespace(monotonic=lambda: now))
+    for now in range(100):
+        if now == 5 or reset_times or now > copy_seconds:
+            last_index = min(last_index + 20, leader_index)
+        if detector.select_connections(
+            {STREAM: bytes_per_second * max(now - 4, 0)}, {STREAM}, last_index, leader_index
+        ):
+            reset_times.append(now)
+    assert reset_times == expected_reset_times
+
+
 def test_stream_that_is_busy_at_the_first_measurement_is_not_reset():
     detector = duplicate_messages.DuplicateDetector()
     assert not detector.select_connections({STREAM: 300_000}, {STREAM}, 41, LEADER_INDEX)

@@ -21,3 +21,28 @@ The fix of [backlog-3](backlog-3-slow-rejoin-over-a-narrow-link.md) discards mos
 The open part is `test_replica_catches_up_within_five_times_the_transfer_time_of_its_backlog` in `tests/known_issues/test_availability.py`.
 
 **Cost.** A member whose syncs hang during a transfer is restarted once the transfer ends (53 s in one trial), and at the latest after 20 timeouts. A stopped process was still killed after 15 s.
+
+## Links above 600 KB/s
+
+**Measurement.** Each peer connection's received bytes were read once a second, with the setup of `restart_with_backlog`, etcd 3.5 and two shared cores.
+At 800 KB/s, the replica stored its first megabyte after 11 s, and its stream then delivered 80 MB without a new entry. At 100 KB/s it served after 64 s, which was sooner than at 800 KB/s.
+So the assumption that a link above 600 KB/s carries the copies faster than the resets was wrong for a small backlog: the copies cost the same for any backlog, and the resets cost about 2 s for each message.
+
+**Fix.** Such a link is now reset too, once its copies have taken as long as the resets of the remaining messages will. Their count is the missing entries divided by those of the last message.
+Raising the limit instead would add resets to a large backlog whose copies end sooner, as in the third row. Slower links are treated as before.
+
+| Backlog and link | Transfer | Seconds until it served, before | After |
+|---|---|---|---|
+| 3 MB, 800 KB/s | 4 s | Over 120, 47, 42, 35 | 19, 15, 13, 12 |
+| 19 MB, 1 MB/s | 19 s | 120 | 56 |
+| 19 MB, 2 MB/s | 10 s | 25 | 23, with no reset |
+| 19 MB, 5 MB/s | 4 s | 9 | 8, with no reset |
+
+The runs were alternated, and include about 4 s for the replica's start. The run of 120 s also had 19 resets.
+
+**Test.** `test_fast_link_is_reset_once_its_copies_cost_more_than_the_resets` in `tests/cluster/test_duplicate_messages.py`. The expected failure stays, because its limit of 20 s is within the spread of the first row.
+
+**Cost.** A member that receives entries on a fast link while its disk hangs can now have that stream reset.
+
+**Still open.** Each reset loses part of a message, and copies are proven only after 1.5 MB. One run each, which this fix does not affect, took 64 s for 3 MB at 100 KB/s, 71 s with writes of about 10 KB/s, and 124 s for 2 MB at 40 KB/s.
+The earlier trials of over 400 s did not repeat on this link, whose queue holds at most 0.5 s. etcd has no option that limits the copies.

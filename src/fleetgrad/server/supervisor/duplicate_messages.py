@@ -15,7 +15,9 @@ _MAX_MESSAGE_BYTES = MAX_ENTRY_BYTES * 3 // 2
 """etcd's limit for one request. A message has either one entry or at most 1 MiB."""
 _MEASUREMENT_SECONDS = 2.0
 _MAX_BYTES_PER_SECOND = 600_000
-"""A faster link carries the copies in less time than a reset after each message takes."""
+"""A faster link can carry the copies in less time than a reset after each message takes."""
+_RESET_SECONDS = 2.0
+"""The delay that a reset adds to each message."""
 _MIN_BUSY_BYTES = 50_000
 
 
@@ -24,6 +26,8 @@ class DuplicateDetector:
         self._last_index = 0
         self._initial_byte_counts: Mapping[int, int] = {}
         """At the last change of `_last_index`, or the last reset."""
+        self._advance_time, self._message_entry_count = 0.0, 0
+        """Of the last change of `_last_index`."""
         self._measurement_start: tuple[float, int] | None = None
         self._final_index = 0
         """Every message that starts at or below this index follows a reset, and so has copies."""
@@ -43,10 +47,11 @@ class DuplicateDetector:
         stream_bytes = max((new_counts.get(inode, 0) for inode in stream_inodes), default=0)
         if last_index != self._last_index:
             has_copies = self._last_index < self._final_index and stream_bytes >= _MIN_BUSY_BYTES
+            self._advance_time, self._message_entry_count = time.monotonic(), last_index - self._last_index
         elif (
             last_index < leader_index
             and stream_bytes > _MAX_MESSAGE_BYTES
-            and self._detect_slow_link(sum(new_counts.values()))
+            and self._is_reset_faster(sum(new_counts.values()), leader_index - last_index)
         ):
             has_copies, self._final_index = True, leader_index
         else:
@@ -54,11 +59,15 @@ class DuplicateDetector:
         self._last_index, self._initial_byte_counts, self._measurement_start = last_index, byte_counts, None
         return {inode for inode, count in new_counts.items() if has_copies and count >= _MIN_BUSY_BYTES}
 
-    def _detect_slow_link(self, total_bytes: int) -> bool:
+    def _is_reset_faster(self, total_bytes: int, missing_entry_count: int) -> bool:
+        """A fast link is reset once its copies have taken as long as the remaining messages' resets will."""
         now = time.monotonic()
         start_time, start_bytes = self._measurement_start = self._measurement_start or (now, total_bytes)
         if now - start_time < _MEASUREMENT_SECONDS:
             return False
         self._measurement_start = now, total_bytes
         bytes_per_second = (total_bytes - start_bytes) / (now - start_time)
-        return MIN_TRANSFER_BYTES_PER_SECOND < bytes_per_second < _MAX_BYTES_PER_SECOND
+        if bytes_per_second < _MAX_BYTES_PER_SECOND:
+            return bytes_per_second > MIN_TRANSFER_BYTES_PER_SECOND
+        reset_count = (now - self._advance_time) / _RESET_SECONDS
+        return reset_count * self._message_entry_count > missing_entry_count
