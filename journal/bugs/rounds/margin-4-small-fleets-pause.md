@@ -18,3 +18,13 @@ Rounds now [leave out some new agents' rows](learning-1-chosen-slots.md) instead
 A stored job keeps its `min_window_rounds`, and so its pauses, until `fleetgrad training configure` lowers it.
 
 **Open.** A carrier's outage pauses [2 and 4 rounds](learning-1-chosen-slots.md), against a goal of 1. In the expected failure in `tests/known_issues/test_paused_rounds.py`, an earlier outage pauses 6.
+
+**The cause of those pauses.** One run of that test's scenario, in which 40% of 3,000 agents go offline at round 60, paused 5 rounds. All were in the first 13 rounds, about one window, and none of the next 11 paused.
+
+| Rounds | Rows | Adversary bound |
+|---|---|---|
+| The paused ones: 61, 64, 68, 70 and 72 | 200, 173, 165, 152, 144 | 120, 109, 89, 89, 90 |
+| 74 to 83 | 134 to 154 | 66 to 75 |
+
+The paused rounds had at least as many rows as most later ones, so their cause is the bound, which is higher while the last window still includes the agents that left.
+A shorter window comes too late for them. Only a lower surplus would avoid them, and the surplus is the defence against [chosen slots](learning-1-chosen-slots.md), so the bound was not changed.

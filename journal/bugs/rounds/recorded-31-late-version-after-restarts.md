@@ -38,3 +38,17 @@ The hedge arrives almost a round after the submission, so the guess was that an 
 
 0.15 lowers the mean from 23 to 17 s, but not the worst case, so nothing was changed. None of these ran live.
 With -0.05 the hedge aims to arrive before the close, so the late copy of the expected failure is not the whole cause. In every miss, the open slots of a paused round had raised the required rows, except in the one of 34 s.
+
+## A failed attempt: a shorter wait for rows
+
+The misses end when a round's wait of 0.8 rounds does, so the guess was that pausing sooner would let the next round's rows in before 30 s.
+In the same model with seed 1, the learner waited only 0.4 rounds until the first version, and the next round could close at once.
+
+| Wait | Seconds, for a restart 1, 6, 11, 16, 21 and 26 s before a round |
+|---|---|
+| 0.8 rounds (current) | 25, 9, 26, 26, **45**, **50** |
+| 0.4 rounds | 18, 9, **45**, 24, **43**, **40** |
+
+It moves the misses, and removes none, so nothing was changed. For the restart 21 s before a round, that round had 133 of 171 required rows at the end of the full wait, where the last one before the outage had 231.
+The missing rows fit the links: 42% of the model's agents have a delay above 30 s, so their submissions left before they could learn of the outage, and many arrived during it.
+The next round's rows are due 51 s after the restart, and the version followed at 43 to 45 s with either wait. So neither closing time helps. A fix needs more copies from slow agents, or fewer required rows.
