@@ -63,10 +63,16 @@ doubles += singles
 """
 
 
-def test_failed_allocation_of_a_ufunc_buffer_is_reported():
-    process = start_limited_simulation(FAILING_UFUNC_PROGRAM)
+@pytest.mark.parametrize("command_name", ["simulate", "policy", "agents", "backup"])
+def test_failed_allocation_of_a_ufunc_buffer_is_reported(command_name):
+    process = start_limited_simulation(FAILING_UFUNC_PROGRAM, command_name)
     assert "ran out of memory" in process.communicate(timeout=60)[1]
     assert process.returncode == 1
+
+
+def test_replica_keeps_its_process_id_under_a_memory_limit():
+    process = start_limited_simulation("import os; print(os.getpid())", "replica")
+    assert process.communicate(timeout=60)[0] == f"{process.pid}\n"
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGTERM, signal.SIGKILL])

@@ -24,6 +24,9 @@ Under a limit, `simulate` now runs in a forked child, and the parent reports its
 Of 50 limits from 230 to 377 MB, none gave SIGSEGV (one before), and one gave an import traceback (none before). The lowest sufficient one rose from 338 to 353 MB.
 
 **Limits.** NumPy still crashes in the child, and under a limit a SIGSEGV with another cause gets the same message. Two threads that call SciPy's
-OpenBLAS at the same time need a second buffer, which is not reserved. Replicas and the other commands were not tried under a limit.
+OpenBLAS at the same time need a second buffer, which is not reserved.
 
-**Still open.** Only `simulate` has the child process, so another command can end with SIGSEGV under a limit. tests/known_issues/test_ufunc_allocation.py shows that for `policy`, and is expected to fail.
+**The other commands.** Every command except `replica` now has that child process. systemd accepts notifications only from the process that it started, and a supervisor leaves
+the numerical work to children that it restarts. The test fails for `policy`, `agents` and `backup` without this change. A SIGINT that a program sends to the whole process group reaches the child twice.
+
+Under a limit of 40 GB, `cluster up`, `status` and `down`, `agents enrol`, `rollout set`, `versions list`, `backup create` and `dashboard` worked. Under 8 GB, etcd itself fails with `cannot allocate memory`.

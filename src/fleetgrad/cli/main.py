@@ -65,7 +65,7 @@ def _create_help_application() -> typer.Typer:
 def _run_command(command: str) -> None:
     message = f"error: `fleetgrad {command}` ran out of memory; allow it more, or give it a smaller input"
     try:
-        if command == "simulate":
+        if command != "replica":  # systemd accepts notifications only from the process that it started
             continue_in_child_process()
         if _BLAS_COMMANDS & {command, " ".join(sys.argv[1:3])}:
             preload_blas()
