@@ -280,10 +280,7 @@ def test_revocation_by_file_checks_every_name_and_begins_with_a_small_entry(
     [
         ["revoke", "a"],
         ["quarantine", "a"],
-        pytest.param(
-            ["revoke", "--label", "site=north"],
-            marks=pytest.mark.xfail(strict=True, reason="stop-14: `SelectIndexes` has no fallback"),
-        ),
+        ["revoke", "--label", "site=north"],
     ],
 )
 def test_stop_of_devices_does_not_retry_a_request_that_release_0_8_0_lacks(cluster, monkeypatch, arguments):
@@ -300,3 +297,45 @@ def test_stop_of_devices_does_not_retry_a_request_that_release_0_8_0_lacks(clust
     monkeypatch.setattr(AdminTransport, "send_request", refuse_new_request)
     cluster.run_command("agents", *arguments)
     assert (timeouts, cluster.archive.head_index) == ({0}, head_index + 1)
+
+
+@pytest.mark.parametrize("old_page_numbers", [range(100), range(1), range(1, 100), range(0, 100, 2)])
+def test_revocation_by_label_is_complete_on_replicas_of_release_0_8_0(cluster, monkeypatch, old_page_numbers):
+    """stop-14: only such replicas run during the requests for `old_page_numbers`."""
+    monkeypatch.setattr(admin_client, "_FIRST_STOP_PAGE_SIZE", 2)
+    monkeypatch.setattr(api, "MAX_REVOCATION_PAGE_SIZE", 2)
+    sites = ["north", "south", "North", *["south"] * 6, *["north"] * 7]
+    enrol_devices(cluster, {f"d{index}": site for index, site in enumerate(sites)})
+    cluster.run_command("agents", "revoke", "d10")
+    page_numbers = iter(range(100))
+
+    def intercept_request(request, answer):
+        if isinstance(request, api.SelectIndexes) and next(page_numbers) in old_page_numbers:
+            raise UnknownRequestError("unknown")
+        assert not (isinstance(request, api.RevokeIndexes) and len(old_page_numbers) == 100)
+        if isinstance(request, api.ListDevices):
+            assert not request.labels  # that release searches for labels in a table that may be incomplete
+            return answer(request)[:3]
+        return answer(request)
+
+    cluster.intercept = intercept_request
+    client = AdminClient(cluster.directory, confirms_writes=False)
+    assert client.revoke_labelled_devices({"Site": "north"}) == (7, 1, {"site=North"})
+    revoked_names = [device.name for device in client.iterate_devices({}, revoked_only=True)]
+    assert revoked_names == [f"d{index}" for index, site in enumerate(sites) if site == "north"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="stop-14: the search for spellings is retried")
+def test_stop_by_label_does_not_retry_a_request_that_release_0_8_0_lacks(cluster, monkeypatch):
+    enrol_devices(cluster, {"a": "north"})
+    send_request, timeouts = AdminTransport.send_request, set()
+
+    def refuse_new_request(transport, request, schema, timeout_seconds=None):
+        if isinstance(request, api.ListLabelSpellings):
+            timeouts.add(timeout_seconds)
+            raise UnknownRequestError("unknown")
+        return send_request(request, schema)
+
+    monkeypatch.setattr(AdminTransport, "send_request", refuse_new_request)
+    cluster.run_command("rollout", "set", 0, "--label", "site=north")
+    assert timeouts == {0}

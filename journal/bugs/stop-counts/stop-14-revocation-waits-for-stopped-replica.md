@@ -6,6 +6,10 @@ Partly fixed. A model tester found it with two running replicas of 0.8.0 and the
 
 **Fix.** The lookups of names, for a revocation or a quarantine, fall back after one attempt at each replica.
 
-**Open.** `SelectIndexes`, for `agents revoke --label`, has no fallback. None was attempted, because the selection of 0.8.0 can be incomplete. That command and `rollout set --label` still retry for 30 s.
+`agents revoke --label` falls back in the same way, for each page. The search of 0.8.0 by label can be incomplete, but its list of all devices comes from the archive and is verified.
+So the client reads that list until an empty page, matches the labels itself, and revokes by name. That transfers every device's record; it was not timed on a large fleet.
 
-**Test.** `test_stop_of_devices_does_not_retry_a_request_that_release_0_8_0_lacks` in tests/server/test_selections.py. Its case with a label is a strict expected failure.
+**Open.** `rollout set --label` still retries its search for spellings for 30 s, after it has committed a stop. Giving up at once would leave other spellings acting whenever the only upgraded replica is briefly busy.
+The list of all devices could replace that search too, but at full size it would take longer than the retries. It was not built.
+
+**Test.** The three that name stop-14 in tests/server/test_selections.py. The one for `rollout set` is a strict expected failure.

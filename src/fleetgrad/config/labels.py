@@ -30,6 +30,13 @@ def fold_labels(labels: Mapping[str, str]) -> frozenset[Label]:
     return frozenset(map(fold_label, labels.items()))
 
 
+def has_exact_labels(labels: Mapping[str, str], required_labels: Mapping[str, str]) -> bool:
+    """Return whether `labels` has all of `required_labels`, with the letter case of their values."""
+    return required_labels.items() <= labels.items() or set(
+        map(normalize_label, required_labels.items())
+    ) <= set(map(normalize_label, labels.items()))
+
+
 def find_spelling(labels: Mapping[str, str], folded_labels: frozenset[Label]) -> dict[str, str] | None:
     """Return those of `labels` that are spellings of `folded_labels`, or None if one has no spelling."""
     matches = {folded: label for label in labels.items() if (folded := fold_label(label)) in folded_labels}

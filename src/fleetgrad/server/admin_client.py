@@ -54,7 +54,12 @@ from fleetgrad.server.admin.client.enrolment import (
 from fleetgrad.server.admin.client.job_upload import upload_job
 from fleetgrad.server.admin.client.label_shares import set_label_share
 from fleetgrad.server.admin.client.pipeline import map_concurrently
-from fleetgrad.server.admin.client.selection import LabelRevocation, iterate_complete_pages, revoke_pages
+from fleetgrad.server.admin.client.selection import (
+    LabelRevocation,
+    create_index_page,
+    iterate_complete_pages,
+    revoke_pages,
+)
 from fleetgrad.server.admin.client.transport import AdminTransport, UnknownRequestError
 from fleetgrad.server.admin.documents import DeviceRecord, WriteResult
 from fleetgrad.storage.entry_store import GENESIS_INDEX
@@ -599,16 +604,30 @@ class AdminClient:
     @_confirm_write
     def revoke_labelled_devices(self, labels: Mapping[str, str], reason: str = "") -> LabelRevocation:
         """As `revoke_devices`, for the devices that have all of `labels` in exactly that letter case."""
-        last_index = 0
+        last_index, name_by_index = 0, dict[int, str]()
+
+        def fetch_page(request: api.SelectIndexes) -> documents.IndexPage:
+            try:
+                return self._send_optional_request(request, documents.IndexPage)
+            except UnknownRequestError:  # release 0.8.0 lacks it, and `RevokeIndexes` too
+                listing = api.ListDevices({}, False, request.after_agent_index, api.MAX_PAGE_SIZE)
+            devices = {
+                device.agent_index: device for device in self.send_request(listing, list[DeviceRecord])
+            }
+            page = create_index_page(list(devices.values()), request.labels)
+            name_by_index.update((index, devices[index].name) for index in page.agent_indexes)
+            return page
 
         def revoke_indexes(agent_indexes: list[int]) -> None:
             nonlocal last_index
+            if all(index in name_by_index for index in agent_indexes):
+                self._commit_revocations([name_by_index[index] for index in agent_indexes], reason)
+                return
             write_id = self.create_write_id(last_index) if last_index else self._create_stop_id()
             request = api.RevokeIndexes(write_id, agent_indexes, reason, follows_page=bool(last_index))
             last_index = self.send_request(request, WriteResult).head_index
 
         request = api.SelectIndexes(dict(labels), False, 0, _FIRST_STOP_PAGE_SIZE)
-        fetch_page = partial(self.send_request, schema=documents.IndexPage)
         pages = iterate_complete_pages(fetch_page, request, api.MAX_REVOCATION_PAGE_SIZE)
         return revoke_pages(pages, revoke_indexes)
 

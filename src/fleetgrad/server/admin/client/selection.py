@@ -6,10 +6,11 @@ from typing import NamedTuple, TypeVar
 
 from msgspec.structs import replace
 
+from fleetgrad.config.labels import find_spelling, fold_labels, has_exact_labels
 from fleetgrad.coordinator.rollout import format_labels
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.client.pipeline import prefetch_items
-from fleetgrad.server.admin.documents import DevicePage, IndexPage
+from fleetgrad.server.admin.documents import DevicePage, DeviceRecord, IndexPage
 
 Page = TypeVar("Page", DevicePage, IndexPage)
 Request = TypeVar("Request", bound=api.SelectDevices)
@@ -43,6 +44,18 @@ def iterate_complete_pages(
             if page.next_agent_index is None:
                 return
             verified_index = page.next_agent_index
+
+
+def create_index_page(devices: list[DeviceRecord], labels: dict[str, str]) -> IndexPage:
+    """Select from a page of all devices, which release 0.8.0 reads from its archive. The last is empty."""
+    page = IndexPage([], [], [], devices[-1].agent_index if devices else None, True)
+    folded_labels = fold_labels(labels)
+    for device in devices:
+        if has_exact_labels(device.labels, labels):
+            (page.revoked_indexes if device.is_revoked else page.agent_indexes).append(device.agent_index)
+        elif not device.is_revoked and (spelling := find_spelling(device.labels, folded_labels)):
+            page.other_spellings.append(spelling)
+    return page
 
 
 class LabelRevocation(NamedTuple):

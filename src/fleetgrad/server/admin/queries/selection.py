@@ -10,7 +10,7 @@ import msgspec
 import numpy as np
 
 from fleetgrad.arrays import BoolArray
-from fleetgrad.config.labels import find_spelling, fold_labels, normalize_label
+from fleetgrad.config.labels import find_spelling, fold_labels, has_exact_labels
 from fleetgrad.server.admin import api
 from fleetgrad.server.admin.documents import DevicePage, IndexPage, SpellingPage
 from fleetgrad.server.admin.queries.device_queries import find_devices_by_index
@@ -113,16 +113,11 @@ def select_indexes(
     if len(block_starts) > MAX_REVOKED_BLOCK_COUNT:
         candidates = _limit_candidates(candidates, int(block_starts[MAX_REVOKED_BLOCK_COUNT]))
     rows = archive.agents.read_labels(candidates.agent_indexes)
-    exact_labels, folded_labels = (
-        set(map(normalize_label, request.labels.items())),
-        fold_labels(request.labels),
-    )
+    folded_labels = fold_labels(request.labels)
     exact_texts, other_spellings = set[str](), dict[str, dict[str, str]]()
     for text in {text for _, text, _ in rows}:
         labels = msgspec.json.decode(text)
-        if request.labels.items() <= labels.items() or exact_labels <= set(
-            map(normalize_label, labels.items())
-        ):
+        if has_exact_labels(labels, request.labels):
             exact_texts.add(text)
         elif spelling := find_spelling(labels, folded_labels):
             other_spellings[text] = spelling
