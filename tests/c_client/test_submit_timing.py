@@ -55,3 +55,35 @@ def test_used_sequence_number_of_an_earlier_state_is_replaced(device, tmp_path):
     (tmp_path / "copy").rename(device.state_directory)
     result = device.submit_gradient(device.write_gradient(2, version))
     assert [(line["outcome"], line["version"]) for line in result.lines] == [("APPLIED", version + 2)]
+
+
+def delete_state(device):
+    device.wait_for_daemon_exit()
+    shutil.rmtree(device.state_directory)
+
+
+def test_first_submit_after_a_fetch_needs_no_probe(sanitized_directory, tmp_path):
+    with CDevice(
+        sanitized_directory / "fleetgrad-client", tmp_path, ScriptedGateway(create_slow_world())
+    ) as device:
+        assert is_first_request_a_submission(
+            device, device.write_gradient(0, fetch_policy(device)["version"])
+        )
+
+
+@pytest.mark.parametrize("fetch_count", [1, 2])
+def test_first_fetch_of_a_lost_state_recovers_the_sequence_number(device, fetch_count):
+    delete_state(device)
+    *_, version = (fetch_policy(device)["version"] for _ in range(fetch_count))
+    options = device.write_gradient(1, version)
+    assert is_first_request_a_submission(device, options)
+    (line,) = device.submit_gradient(options).lines
+    assert (line["outcome"], line["sequence"], device.world.version) == ("APPLIED", 18, version + 1)
+
+
+def test_state_from_before_the_first_submission_applies_its_gradient_once(sanitized_directory, tmp_path):
+    with CDevice(
+        sanitized_directory / "fleetgrad-client", tmp_path, ScriptedGateway(create_slow_world())
+    ) as device:
+        test_used_sequence_number_of_an_earlier_state_is_replaced(device, tmp_path)
+        assert device.world.version == 3

@@ -262,10 +262,8 @@ static void complete_fetch(client_service *service, const fg_permission *printed
     service->has_unprinted_rollback = false;
     save_service_state(service);
     set_marker(&service->store, ROLLBACK_MARKER, false);
-    if (service->client.state.last_sequence) { /* The first submission needs a probe anyway. */
-        service->store.head->head = service->client.fetched_head;
-        save_head(&service->store);
-    }
+    service->store.head->head = service->client.fetched_head;
+    save_head(&service->store);
 }
 
 /* Call it before a fetch receives a lease to print. A later stop then needs a line of its own. */

@@ -216,7 +216,8 @@ void fg_client_cancel_operation(fg_client *client, fg_operation operation);
 fg_progress fg_client_get_progress(const fg_client *client, fg_operation operation);
 
 /* Completes FG_OPERATION_PROBE without a round trip. Returns false, and changes nothing, if `head` is not
- * `base_version` or has expired, or if only the cluster knows a free sequence number. */
+ * `base_version` or has expired, or if only the cluster knows a free sequence number. After the outcome
+ * CONFLICT, probe and submit the gradient again. */
 bool fg_client_skip_probe(fg_client *client, const fg_fetched_head *head, uint64_t base_version, int64_t now);
 
 /* Replaces `state.submission` by the projection of gradient[parameter_count], using workspace[block_size],

@@ -117,6 +117,8 @@ static unsigned handle_served_reply(fg_client *client, const fg_sent_request *se
         client->slot_time = find_slot_time(&reply->schedule, sent->send_time, now);
     if (exchange)
         exchange->progress = (fg_progress){.phase = FG_PHASE_RUNNING, .has_reply = true};
+    if (sent->operation == FG_OPERATION_FETCH)
+        fg_recover_sequence(client, reply->highest_sequence);
     if (sent->operation == FG_OPERATION_FETCH && fg_names_head(sent, reply) &&
         reply->part.header.target_version >= client->highest_version_received)
         record_fetched_head(client, sent->send_time, reply, now);
@@ -228,8 +230,9 @@ int64_t fg_client_get_timer(const fg_client *client) {
 static fg_request create_request(fg_client *client, fg_operation operation) {
     const fg_client_state *state = &client->state;
     switch (operation) {
-    case FG_OPERATION_FETCH:
-        return (fg_request){.fetch = client->requested_parts = fg_plan_fetch(&client->download)};
+    case FG_OPERATION_FETCH: /* A recovery costs the gateway a lookup, so only a new state asks for one. */
+        return (fg_request){.fetch = client->requested_parts = fg_plan_fetch(&client->download),
+                            .recovers_sequence = !state->last_sequence && !state->policy_version};
     case FG_OPERATION_PROBE: /* The padding saves the round trip for a cookie. */
         return (fg_request){.fetch = {.base_version = state->policy_version, .part_count = 1},
                             .recovers_sequence = true,

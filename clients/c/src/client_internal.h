@@ -65,6 +65,7 @@ void fg_postpone_poll(fg_client *client, const fg_sent_request *sent, const fg_r
 
 /* client_submission.c */
 
+void fg_recover_sequence(fg_client *client, uint32_t highest_sequence);
 void fg_handle_outcome(fg_client *client, fg_exchange *exchange, const fg_reply *reply, int64_t now);
 
 #endif

@@ -15,11 +15,16 @@ static uint64_t choose_sequence(const fg_client *client) {
     return sequence;
 }
 
+void fg_recover_sequence(fg_client *client, uint32_t highest_sequence) {
+    uint64_t last_sequence = (uint64_t)highest_sequence + SKIPPED_SEQUENCE_COUNT;
+    if (highest_sequence && !client->state.last_sequence)
+        client->state.last_sequence = last_sequence < UINT32_MAX ? (uint32_t)last_sequence : UINT32_MAX;
+}
+
 bool fg_client_skip_probe(fg_client *client, const fg_fetched_head *head, uint64_t base_version,
                           int64_t now) {
     const fg_client_state *state = &client->state;
-    bool has_free_sequence = state->last_sequence && state->last_sequence < UINT32_MAX &&
-                             state->outcome.code != FG_OUTCOME_CONFLICT;
+    bool has_free_sequence = state->last_sequence < UINT32_MAX && state->outcome.code != FG_OUTCOME_CONFLICT;
     bool is_latest =
         base_version == head->probe.head_version && base_version == client->highest_version_received;
     if (!has_free_sequence || !is_latest || now < head->reply_time || now > head->expiry_time ||
