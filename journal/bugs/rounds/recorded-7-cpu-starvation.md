@@ -64,3 +64,19 @@ The runs were not alternated. None of the ten trials collapsed, but beside 24 lo
 By reading, one limit is that these empty rounds wait 1.6 s for rows, counted from the end of the previous slow commit.
 
 **Test.** `tests/storage/test_late_responses.py`.
+
+## Two failed attempts: the wait for rows, and the append's timeout
+
+**Measurement.** Beside 24 loops, three replicas with etcd 3.5 get 4.6 s of CPU time in 40 s: etcd 1.6, the learners 0.7, the archivers 0.7, the supervisors 0.7, the admin processes 0.5 and the gateways 0.4.
+That is their scheduler's share, and it is nearly the same in trials of 7 and of 11 rounds. A round's pull takes under 0.9 s, and its commit ends 3 to 20 s after its due time.
+The bad trials log appends with unknown outcomes, and an archive that is late.
+
+| Code | Rounds of 20 beside 12 loops | Beside 24 | Trials under half |
+|---|---|---|---|
+| Current | 16 | 11, 8, 7, 10, 9, 11, 10, 4, 7, 4, 8 | 7 of 11 |
+| No wait for rows | 19 | 6, 8 | 2 of 2 |
+| A starved learner's append times out after 8 s instead of 2 s | Not run | 12, 11, 9, 9, 8, 11, 8, 8, 12, 8, 10 | 6 of 11 |
+
+The last eight trials of the first and third rows ran at the same time, and swapped cores after four. The wait for rows limits the rounds beside 12 loops, but the guess that it does so beside 24 was wrong.
+The longer timeout raised the mean from 8.1 to 9.6 and the worst trial from 4 to 8. It was not kept: half of the trials still fail, and it delays the retry of a lost proposal by 6 s.
+The CPU time is spread over all six processes, so no change to one of them is likely to suffice.
