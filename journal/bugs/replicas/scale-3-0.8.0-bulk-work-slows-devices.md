@@ -25,3 +25,7 @@ No `CATCHING_UP` was reproduced: in three revocations of 125,000 to 219,000 devi
 **Cost.** While every core is busy, the counts and the first enrolment after a restore come later.
 
 **Test.** `test_search_by_label_waits_for_no_revocation_and_no_rebuild` in tests/server/devices/test_search.py. The latencies need the full size.
+
+**Second attempt,** after the third cluster's overload of 150 s: see [the decision](../../decisions/overload.md). The scheduled verification now runs in a child process, and a gateway admits the newest first contacts, behind its answers.
+At a reduced size, the median fetch of the worst 10 s fell from between 1.0 and 4.2 s to between 0.36 and 0.53 s. A restore still starts without session keys. I did not run bulk writes, so their `CATCHING_UP` remains.
+The tests are those of [scale-4](scale-4-storm-with-a-site-lost.md), and `test_scheduled_verification_of_a_large_archive_runs_outside_the_archiver` in tests/server/test_verification_cancellation.py.
