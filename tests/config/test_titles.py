@@ -81,6 +81,40 @@ def test_low_prices_beside_a_text_with_mwh_need_their_unit(tmp_path, template, h
     assert files.read_prices(text, "EUR/kWh")[15:17, 0].tolist() == [0.5, 1.5]
 
 
+@pytest.mark.parametrize(
+    "template", ["All prices in cents\n{}", "{}\nPrices are in pence", "Rates (p/kWh)\n{}"]
+)
+@pytest.mark.parametrize("header", ["Price per kWh", "Price per unit"])
+def test_high_prices_without_a_currency_beside_a_text_with_a_subunit_need_their_unit(
+    tmp_path, template, header
+):
+    """subunit-1."""
+    files, text = InputFiles(tmp_path), template.format(TARIFF.format(12, 45).replace("price", header))
+    with pytest.raises(InputError, match="set price_unit"):
+        files.read_prices(text)
+    assert files.read_prices(text, "cents/kWh")[15:17, 0] == pytest.approx([0.12, 0.45])
+
+
+@pytest.mark.parametrize("header", ["Unit", "Currency"])
+def test_subunit_of_only_some_rows_needs_the_option(tmp_path, header):
+    """subunit-1: a spreadsheet saves a merged cell in its first row."""
+    files, text = InputFiles(tmp_path), f"Start,Price per kWh,{header}\n00:00,12,pence\n16:00,45,"
+    with pytest.raises(InputError, match=r"line 3.*other rows.*set price_unit"):
+        files.read_prices(text)
+    assert files.read_prices(text, "p/kWh")[15:17, 0] == pytest.approx([0.12, 0.45])
+
+
+@pytest.mark.parametrize("unit", ["kW", "Wh"])
+def test_utility_export_whose_title_has_another_unit_than_usual_needs_the_option(tmp_path, unit):
+    """preamble-7."""
+    files, header = InputFiles(tmp_path), "Meter Number,Date,Start Time,Duration,Consumption,Generation,Net"
+    rows = "\n".join(f"05,7/14/2026,{hour}:00 PM,60,1000,,1000" for hour in (4, 5))
+    text = f"Account Number,01\nUOM,{unit}\n{header}\n{rows}"
+    with pytest.raises(InputError, match="no energy unit"):
+        files.read_meters(text)
+    assert files.read_meters(text, unit="Wh").energy_kwh.tolist() == [[1, 1]]
+
+
 def join_meter_tables(titles, header="value"):
     table = METERS.format(header)
     return "\n".join(f"{title}\n" + table.replace("\na,", f"\nm{i},") for i, title in enumerate(titles))
@@ -100,6 +134,13 @@ def join_meter_tables(titles, header="value"):
         ("July 2026 kWh", "July 2026 Wh"),
         ("Readings (kWh)", "Readings (kW)"),
         ("Unit,kWh\nResolution (Wh),10", "Unit,Wh\nResolution (Wh),10"),
+        ("Usage (kWh)", "Demand (kW)"),
+        ("Unit,kWh", "UOM,kW"),
+        ("Site A, unit: kWh", "Site B, unit: kW"),
+        ("Customer usage in kWh", "Customer usage in Wh"),
+        ("Total consumption per interval in kWh", "Total consumption per interval in Wh"),
+        ("Meter,7000,kWh", "Meter,7001,Wh"),
+        ("Unit,kilowatt-hours", "Unit,kilowatts"),
     ],
 )
 def test_joined_meter_tables_whose_titles_have_different_units_are_refused(tmp_path, titles):
@@ -115,6 +156,7 @@ def test_joined_meter_tables_whose_titles_have_different_units_are_refused(tmp_p
     [
         ("Unit,kWh", "Unit,KWH"),
         ("Name,W Smith", "Name,MJ Smith"),
+        ("Account holder,MJ Smith\nUnit,kWh", "Account holder,W Smith\nUnit,kWh"),
         ("Unit,kWh\nName,Jones", "Unit,kWh\nName,WH Smith"),
         ("Unit,kWh", "Unit,kWh\nRate in $/MWh"),
         ("Unit,kWh\nPeak,3 kW", "Unit,kWh\nTotal,3 MWh"),
@@ -187,3 +229,10 @@ def test_rows_above_a_long_footer_are_not_dropped(tmp_path):
 def test_meter_with_only_unreadable_numbers_is_not_a_footer(tmp_path):
     with pytest.raises(InputError, match="line 4, kwh='1 Wh'"):
         InputFiles(tmp_path).read_meters(METERS.format("kwh") + "\nb,2026-07-14 16:00,1 Wh")
+
+
+@pytest.mark.parametrize("template", ["All hours are hour ending\n{}", "{}\nTimes are Hour-Ending"])
+def test_events_with_a_start_beside_a_text_with_hour_ending_are_refused(tmp_path, template):
+    """preamble-8."""
+    with pytest.raises(InputError, match="hour_ending"):
+        InputFiles(tmp_path).read_event_hours(template.format(EVENTS))

@@ -14,7 +14,6 @@ import re
 import unicodedata
 from collections import defaultdict
 from dataclasses import dataclass, field
-from itertools import filterfalse
 
 import numpy as np
 
@@ -54,7 +53,9 @@ _HEADER_FACTOR = re.compile(
 _SCALE = rf"x?{_FACTOR}|[kmx]|kilo|milli|mega|(ten|hundred|thousand|million)(th)?s?"
 _STATED_UNIT = re.compile(r"(?<![/\d])(?<![/\d] )(?<!per )\b[km]?wh\b")
 """In a title: an energy unit that is no quantity and no denominator."""
-_UNRELATED_LINE = re.compile(r"\W*(\w+ )?(name|customer|address|total)\b")
+_UNRELATED_LINE = re.compile(r"\W*(\w+ )?(name|customer|address|total|holder)\b")
+_FINAL_UNIT = re.compile(rf"(?:\bin|\b(?:units?|uom)\W|\(|^\W*meter\b.*[,;\t])[\s:,;=]*({_ENERGY})\W*$")
+"""In any title line: a unit that ends it, as in `Customer usage in Wh`, `Demand (kW)` or `UOM,kW`."""
 UNIT_SUFFIX = (
     rf"(_({_UNIT_WORD}|\d+min|in|active|consumption|import|interval|surplus|export|generation))*"
     rf"(\(\)|(_(?!credit|cost|charge)[^\W_]+)?_(per_\w+|({_ENERGY})(_(?!credit|cost|charge)\w+)?))?"
@@ -64,12 +65,16 @@ UNIT_SUFFIX = (
 logger = logging.getLogger(__name__)
 
 
+def _abbreviate_units(text: str) -> str:
+    for prefix, symbol in (("kilo", "k"), ("mega", "M"), ("milli", "m"), ("giga", "G"), ("", "")):
+        text = re.sub(rf"(?i)\b{prefix}{'[ -]?' * bool(prefix)}watt(s\b)?", f"{symbol}W", text)
+    return re.sub(r"(?i)\b([kmg]?w)[ ·⋅*.-]?(?:h|hours?|hrs?|stunden?|heures?)\b", r"\1h", text)
+
+
 def _split_words(text: str, is_name: bool = False) -> list[str]:
     """Return the words, with one symbol for each unit. In a name, `C EUR` may be tariff C in euros."""
     text = re.sub(r"\bGB[pXx]\b|\bZAc\b", "pence", unicodedata.normalize("NFKC", text).replace("_", " "))
-    for prefix, symbol in (("kilo", "k"), ("mega", "M"), ("milli", "m"), ("giga", "G"), ("", "")):
-        text = re.sub(rf"(?i)\b{prefix}{'[ -]?' * bool(prefix)}watt(s\b)?", f"{symbol}W", text)
-    text = re.sub(r"(?i)\b([kmg]?w)[ ·⋅*.-]?(?:h|hours?|hrs?|stunden?|heures?)\b", r"\1h", text)
+    text = _abbreviate_units(text)
     text = re.sub(r"(?i)/|\b(?:pro|pr|par|por|je)\b", " per ", re.sub(r"(?i)\bppkwh\b", "p/kWh", text))
     text = re.sub(r"(?i)\b(\d+)[ -](?=(min|minute|h|hour)s?\b)", r"\1", re.sub("(?i)half.hour", "hh", text))
     text = re.sub(r"\bc\$(?=.*W)", "¢", text)  # a header in lowercase may have had the Canadian C$
@@ -175,8 +180,9 @@ def _parse_hours(word: str) -> float | None:
 def _list_title_units(text: str) -> dict[tuple[str, ...], set[str]]:
     """Return the units by the other words of their line. The empty key has those that any line states."""
     units_by_words = defaultdict[tuple[str, ...], set[str]](set)
-    for line in filterfalse(_UNRELATED_LINE.match, text.lower().splitlines()):
-        words = re.findall(r"[^\W\d_]+", line)
+    for line in _abbreviate_units(text).lower().splitlines():
+        units_by_words[()].update(_FINAL_UNIT.findall(line[:1000]))
+        words = [] if _UNRELATED_LINE.match(line) else re.findall(r"[^\W\d_]+", line)
         if units := {word for word in words if re.fullmatch(_ENERGY, word)}:
             units_by_words[tuple(word for word in words if word not in units)] |= units
             units_by_words[()].update(_STATED_UNIT.findall(line))
@@ -220,6 +226,9 @@ def read_unit_factors(
     has_one_text = len({str(texts).casefold() for texts in units if any(texts)}) <= 1
     if table.is_joined and value and not any("energy" in unit.factors for unit in units.values()):
         _refuse_different_title_units(table)
+    has_subunit_row = any(unit.factors.get("currency", 1) != 1 for unit in units.values())
+    title_words = [] if interval_hours else _split_words(f"{table.title}\n{table.footer}")
+    has_subunit_title = any(re.fullmatch(_SUBUNIT, word.casefold()) for word in title_words)
     factors, is_assumed = {}, False
     for texts, unit in units.items():
         stated = given.factors | unit.factors if is_mixed else unit.factors | given.factors
@@ -228,6 +237,8 @@ def read_unit_factors(
             problem = problem or "no energy unit, such as kWh or MWh, is stated"
         if "energy" not in stated and re.search("(?i)mwh|megawatt", table.title + table.footer):
             problem = problem or "a title or footer names MWh, but the table states no energy unit"
+        if "currency" not in stated and has_subunit_row:
+            problem = problem or "no currency is stated, but other rows have a subunit"
         if problem:
             advice = f"set {key} to a unit such as {example}"
             advice += "" if has_one_text else ", and keep the rows of one unit with `select`"
@@ -236,5 +247,6 @@ def read_unit_factors(
         if stated != stated | unit.factors:
             logger.warning("%s: %s is %r, which replaces the other unit in the file", table.path, key, value)
         factors[texts] = math.prod(stated.values())
-        is_assumed |= "energy" not in stated or (unit.is_assumed and not value)
+        may_be_subunit = has_subunit_title and "currency" not in stated
+        is_assumed |= "energy" not in stated or ((unit.is_assumed or may_be_subunit) and not value)
     return np.array([factors[texts] for texts in rows]), is_assumed

@@ -197,6 +197,11 @@ def _read_table(path: Path, file_format: FileFormat) -> tuple[Table, Roles]:
 def read_event_rows(path: Path, file_format: FileFormat) -> tuple[Table, Roles, Table]:
     """Return (the rows that no flag or status switches off, the roles, the other rows)."""
     table, roles = _read_table(path, file_format)
+    if re.search(r"(?i)hour.?ending", table.title + table.footer) and "ending" not in roles["end"]:
+        raise InputError(
+            f"{path}: a title or footer says that the times are hour-ending, so an event may begin an hour "
+            "before its start; use the columns `date` and `hour_ending`, or the real times without that text"
+        )
     cancelled_indexes = _find_cancelled_rows(table, roles, file_format)
     names = [name for role, name in roles.items() if role in TIME_PATTERNS]
     names += [name for name in table.columns if name.endswith("id") or TARGET_COLUMN.fullmatch(name)]

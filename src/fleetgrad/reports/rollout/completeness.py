@@ -10,7 +10,7 @@ import numpy as np
 from fleetgrad.arrays import BoolArray, FloatArray, IntArray
 from fleetgrad.errors import InputError
 from fleetgrad.reports.rollout.arms import Experiment
-from fleetgrad.reports.rollout.departures import compute_departed_shares
+from fleetgrad.reports.rollout.departures import compute_departed_shares, iterate_departed_spans
 from fleetgrad.reports.rollout.estimates import include_interval
 from fleetgrad.reports.rollout.randomization import find_unbalanced_selection, is_selection_balanced
 from fleetgrad.reports.rollout.readings import MeterReadings
@@ -22,6 +22,8 @@ _MAX_DEPARTED_SHARE = 0.05
 """Of a group's device-hours, and of the control group's value of a metric."""
 _MAX_RELATIVE_EFFECT = 0.4
 """The part of an ordinary acting meter's value that the policy is assumed to cause at most."""
+_MAX_CORRECTED_SHARE = 0.9
+"""If more of a group has left, the difference of the groups is mostly noise."""
 _EXAMPLE_COUNT = 5
 
 
@@ -177,6 +179,22 @@ class CompleteMeters:
             crossed_share = max(shares[index, 0] - shares[index, 1], weighted[0] - weighted[1])
             shares[index] = min(crossed_share + stopped_share, 1), stopped_share
         return shares
+
+    def remove_dilution(self, arm_means: FloatArray, intervals: IntArray) -> FloatArray:
+        """Return the (acting, control) means of `intervals` as if no device had been outside its arm."""
+        middle_times = self._readings.starts[intervals] + self._readings.interval_seconds / 2
+        histories = list(compress(self._experiment.histories, self._is_complete))
+        steps = np.zeros((2, len(intervals) + 1))
+        for index in np.flatnonzero(self._experiment.period_shares[self._is_complete, 0]).tolist():
+            may_act, weight = bool(self.is_acting[index]), self._weights[index]
+            for span in iterate_departed_spans(histories[index], may_act):
+                first, end = np.searchsorted(middle_times, span[:2])
+                steps[int(not may_act), first] += weight
+                steps[int(not may_act), end] -= weight
+        totals = [[self._weights[is_member].sum()] for is_member in (self.is_acting, ~self.is_acting)]
+        shares = np.minimum(steps.cumsum(axis=1)[:, :-1] / totals, _MAX_CORRECTED_SHARE)
+        means: FloatArray = arm_means + (arm_means - arm_means[::-1]) * shares / (1 - shares)
+        return means
 
     def describe_dilution(self, shares: FloatArray, outcomes: FloatArray) -> str:
         """Return why the assigned groups do not show the policy's effect on a metric, or an empty string."""

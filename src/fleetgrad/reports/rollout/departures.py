@@ -7,7 +7,7 @@ device whose departure an arm can have influenced is compared in its assigned ar
 import math
 import random
 from collections import Counter, defaultdict
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
 from itertools import groupby, pairwise, takewhile
 from operator import attrgetter
 from statistics import mode
@@ -169,17 +169,26 @@ TimeWeights = tuple[FloatArray, FloatArray]
 """(rising Unix times, the share of the total weight before each). The share is linear between them."""
 
 
+def iterate_departed_spans(
+    changes: Sequence[ArmAssignment], may_act: bool
+) -> Iterator[tuple[float, float, bool]]:
+    """Yield (start, end, is_stopped) for each time in which the device was not in the arm `may_act`."""
+    end_times = [*(change.unix_time for change in changes[1:]), math.inf]
+    for change, end in zip(changes, end_times, strict=True):
+        switch_time = min(max(change.switch_time, change.unix_time), end)
+        if change.may_act != may_act or change.is_stopped:
+            yield switch_time, end, change.is_stopped
+        elif switch_time > change.unix_time:
+            yield change.unix_time, switch_time, False
+
+
 def compute_departed_shares(
     changes: Sequence[ArmAssignment], may_act: bool, weights: TimeWeights
 ) -> tuple[float, float]:
     """Return the shares of `weights` in which the device (was not in the arm `may_act`, was stopped)."""
     departed_share = stopped_share = 0.0
-    end_times = [*(change.unix_time for change in changes[1:]), math.inf]
-    for change, end in zip(changes, end_times, strict=True):
-        is_departed = change.may_act != may_act or change.is_stopped
-        switch_time = min(max(change.switch_time, change.unix_time), end)
-        if is_departed or switch_time > change.unix_time:
-            first, switch, last = np.interp([change.unix_time, switch_time, end], *weights).tolist()
-            departed_share += last - switch if is_departed else switch - first
-            stopped_share += (last - switch) * change.is_stopped
+    for start, end, is_stopped in iterate_departed_spans(changes, may_act):
+        first, last = np.interp([start, end], *weights).tolist()
+        departed_share += last - first
+        stopped_share += (last - first) * is_stopped
     return departed_share, stopped_share

@@ -24,6 +24,11 @@ class ArmMeans:
     influences: FloatArray
     """Each meter's leave-one-out contribution to the error (HC3), with shape (meters, columns)."""
 
+    def add_means(self, other: "ArmMeans", factors: FloatArray | float = 1.0) -> "ArmMeans":
+        """Return `factors` times these means plus `other`, which must be of the same meters."""
+        influences = factors * self.influences + other.influences
+        return ArmMeans(factors * self.values + other.values, self.meter_counts, influences)
+
     def compute_standard_errors(self) -> FloatArray:
         errors: FloatArray = np.sqrt(np.einsum("ij,ij->j", self.influences, self.influences))
         return errors

@@ -39,7 +39,8 @@ def read_outside_text(rows: pl.LazyFrame, header: Table, names: list[str], roles
         re.compile("|".join([time_name, METER_SCHEMA.patterns["start"], METER_SCHEMA.patterns["end"]])),
         re.compile("|".join([roles["energy"], METER_SCHEMA.patterns["energy"]])),
     )
-    rows = rows.filter(~pl.col(time_name).fill_null("").str.contains(TIME_PREFIX))
+    has_unit = pl.col(roles["energy"]).fill_null("").str.contains(r"(?i)^\W*[km]?wh?\W*$")  # Meter,7001,Wh
+    rows = rows.filter(~pl.col(time_name).fill_null("").str.contains(TIME_PREFIX) | has_unit)
     rows = rows.group_by(cells).agg(pl.col("#line").min()).select("#line", cells.fill_null(""))
     for line_number, *texts in rows.sort("#line").collect(engine="streaming").iter_rows():
         if (row_names := list(map(normalize_name, texts))) == [*names, ""]:

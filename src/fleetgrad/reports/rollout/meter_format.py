@@ -76,11 +76,12 @@ def complete_format(given: MeterFormat, first_lines: list[str]) -> MeterFormat:
     names = {role: normalize_name(header) for role, header in known.columns.items()}
     used_names = set(map(normalize_name, given.columns.values()))
     columns = {role: name for role, name in names.items() if name in header and name not in used_names}
+    has_other_unit = any("uom" in row and row - {"", "uom", "kwh"} for row in rows)
     return replace(
         given,
         columns=columns | given.columns,
         ignored_columns=known.ignored_columns + given.ignored_columns,
-        unit=given.unit or known.unit,
+        unit=given.unit or ("" if has_other_unit else known.unit),
         time_zone=given.time_zone or known.time_zone,
         is_day_first=known.is_day_first if given.is_day_first is None else given.is_day_first,
     )

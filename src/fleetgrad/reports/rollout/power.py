@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -14,8 +15,16 @@ from fleetgrad.reports.statistics import Estimate
 
 BLOCK_READING_COUNT = 2**18
 _PEAK_CANDIDATE_STANDARD_ERRORS = 4
+_MIN_SIZE_KW = 0.01
 _OFFSET_PASS_COUNT = 2
 """A meter lacks at most a tenth of its readings, so each pass leaves at most that part of the error."""
+
+
+class Peak(NamedTuple):
+    estimate: Estimate
+    scaled_estimate: Estimate
+    """If the meters that lack a reading deviate from their usual power in proportion to it."""
+    interval_means: FloatArray
 
 
 @dataclass(frozen=True)
@@ -74,14 +83,18 @@ class MeterPower:
                 break
         return means
 
-    def compute_profiles(self, hours: IntArray) -> FloatArray:
-        """Return each meter's mean by hour of day, less the mean of all meters. It is 0 without readings."""
+    def _compute_hourly_means(self, hours: IntArray) -> FloatArray:
+        """Return each meter's mean by hour of day, which is NaN without readings."""
         selectors = (hours[:, None] == np.arange(24)).astype(np.float32)
         blocks = self._map_meter_blocks(lambda *arrays: np.array([a @ selectors for a in arrays[:2]]))
         sums, counts = np.concatenate(blocks, axis=1)
-        profiles = sums / np.maximum(counts, 1)
-        means = profiles.sum(axis=0, dtype=np.float64) / np.maximum((counts > 0).sum(axis=0), 1)
-        return np.where(counts > 0, profiles - means, 0).astype(np.float32)
+        return np.where(counts > 0, sums / np.maximum(counts, 1), np.nan)
+
+    def compute_profiles(self, hours: IntArray) -> FloatArray:
+        """Return each meter's mean by hour of day, less the mean of all meters. It is 0 without readings."""
+        is_present = ~np.isnan(profiles := self._compute_hourly_means(hours))
+        means = np.nansum(profiles, axis=0, dtype=np.float64) / np.maximum(is_present.sum(axis=0), 1)
+        return np.where(is_present, profiles - means, 0).astype(np.float32)
 
     def compute_weighted_sums(self, weights: FloatArray, interval_means: FloatArray) -> FloatArray:
         """Return `power @ weights`, or NaN where a meter has none of a column's readings.
@@ -100,21 +113,35 @@ class MeterPower:
 
         return np.concatenate(self._map_meter_blocks(sum_block))
 
-    def estimate_peak(
-        self, profiles: FloatArray, hours: IntArray, meter_weights: FloatArray
-    ) -> tuple[Estimate, int]:
-        """Return the highest interval's (mean, index). Each is regressed on the `profiles` of its hour."""
-        hourly_profiles = np.ascontiguousarray(profiles.T)
+    def estimate_peak(self, profiles: FloatArray, hours: IntArray, meter_weights: FloatArray) -> Peak:
+        """Estimate each interval's mean, regressed on the `profiles` of its hour, and the highest of them.
 
-        def estimate_intervals(indexes: IntArray) -> ArmMeans:
+        A meter with a gap counts with its usual power at that hour, plus the others' deviation from theirs.
+        """
+        hourly_profiles, weights = np.ascontiguousarray(profiles.T), meter_weights.astype(np.float32)
+        hourly_means = self._compute_hourly_means(hours)
+        own_means = np.nanmean(hourly_means, axis=1, keepdims=True)
+        usual_power = np.ascontiguousarray(np.where(np.isnan(hourly_means), own_means, hourly_means).T)
+
+        def estimate_intervals(indexes: IntArray) -> tuple[ArmMeans, ArmMeans]:
+            """Return the means if the deviations (are equal for all meters, grow with their usual power)."""
             power = np.asfortranarray(self.compute_block(self.meters, self.intervals[indexes]))
-            return estimate_arm_means(power, hourly_profiles[hours[indexes]].T, meter_weights)
+            covariates, is_present = hourly_profiles[hours[indexes]].T, ~np.isnan(power)
+            if is_present.all():
+                return (means := estimate_arm_means(power, covariates, meter_weights)), means
+            usual = usual_power[hours[indexes]].T
+            deviations = estimate_arm_means(power - usual, covariates, meter_weights)
+            means, sizes = estimate_arm_means(usual, covariates, meter_weights), np.abs(usual) + _MIN_SIZE_KW
+            present_sizes = weights @ (sizes * is_present) / (weights @ is_present)
+            factors = weights @ sizes / weights.sum() / present_sizes
+            return deviations.add_means(means), deviations.add_means(means, factors)
 
         def compute_values_and_errors(indexes: IntArray) -> FloatArray:
-            means = estimate_intervals(indexes)
-            return np.array([means.values, means.compute_standard_errors()])
+            return np.array([[m.values, m.compute_standard_errors()] for m in estimate_intervals(indexes)])
 
         blocks = self._split_indexes(np.arange(len(self.intervals)))
-        values, errors = np.hstack(map_in_threads(compute_values_and_errors, blocks))
-        is_candidate = values + _PEAK_CANDIDATE_STANDARD_ERRORS * errors >= values.max()
-        return estimate_intervals(np.flatnonzero(is_candidate)).estimate_maximum(), int(values.argmax())
+        results, estimates = np.concatenate(map_in_threads(compute_values_and_errors, blocks), axis=2), []
+        for variant, (values, errors) in enumerate(results):
+            is_candidate = values + _PEAK_CANDIDATE_STANDARD_ERRORS * errors >= values.max()
+            estimates.append(estimate_intervals(np.flatnonzero(is_candidate))[variant].estimate_maximum())
+        return Peak(estimates[0], estimates[1], results[0, 0])

@@ -131,7 +131,7 @@ def _estimate_effects(
     is_peak = np.arange(len(hours)) == np.average(interval_means, axis=0, weights=arm_sizes).argmax()
     weights = np.array([*columns.values(), is_peak], np.float32).T
     covariates = profiles @ ((hours == _HOURS[:, None]).astype(np.float32) @ weights)
-    outcomes, estimates, peak_indexes = np.empty_like(covariates), [], {int(is_peak.argmax())}
+    outcomes, estimates, peaks = np.empty_like(covariates), [], []
     for (is_member, _), arm_power, means in zip(arms, arm_powers, interval_means, strict=True):
         outcomes[is_member] = arm_power.compute_weighted_sums(weights, means)
     if is_called is not None:
@@ -143,9 +143,11 @@ def _estimate_effects(
     for (is_member, probabilities), arm_power in zip(arms, arm_powers, strict=True):
         meter_weights = 1 / probabilities[is_member]
         sums = estimate_arm_means(outcomes[is_member, :-1], covariates[is_member, :-1], meter_weights)
-        peak, peak_index = arm_power.estimate_peak(profiles[is_member], hours, meter_weights)
-        peak_indexes.add(peak_index)
-        estimates.append([*sums.estimate_columns(), peak])
+        peaks.append(arm_power.estimate_peak(profiles[is_member], hours, meter_weights))
+        estimates.append([*sums.estimate_columns(), peaks[-1].estimate])
+    arm_means = np.array([peak.interval_means for peak in peaks])
+    undiluted_means = meters.remove_dilution(arm_means, power.intervals)
+    peak_indexes = {int(means.argmax()) for means in (is_peak, *arm_means, *undiluted_means)}
     all_margins = compute_permutation_margins(outcomes, covariates, meters.is_acting, meters.fractions)
     peak_weights = [(np.arange(len(hours)) == index).astype(np.float32) for index in peak_indexes]
     all_weights = [*([column] for column in weights.T[:-1]), peak_weights]
@@ -158,6 +160,8 @@ def _estimate_effects(
         acting = widen_estimate(acting, margins * np.sqrt(1 - acting_share))
         control = widen_estimate(control, margins[::-1] * np.sqrt(acting_share))
         effects.append((Effect(acting, control, difference), column, interval_weights))
+    effect, scaled = effects[-1][0], subtract_estimates(*(peak.scaled_estimate for peak in peaks))
+    effects[-1] = replace(effect, difference=include_interval(effect.difference, scaled, 1)), *effects[-1][1:]
     return dict(zip([*columns, "fleet_peak_kw"], effects, strict=True))
 
 
