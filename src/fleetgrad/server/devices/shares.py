@@ -50,6 +50,11 @@ def _compute_limits(fractions: Iterable[float]) -> Column:
     return np.array([min(compute_threshold_limit(fraction), 2**64 - 1) for fraction in fractions], np.uint64)
 
 
+def _select_share(rollout: Rollout, labels: dict[str, str]) -> Rollout:
+    """Return a rollout that is equal for a device with `labels`, and whose search takes constant time."""
+    return replace(rollout, label_shares=(find_share(rollout, labels),))
+
+
 def _count_unchanged_steps(limits: Column, thresholds: Column) -> IntArray:
     """Return for how many of the monotonic `limits` each device is on its side of the first."""
     if limits[0] < limits[-1]:
@@ -111,9 +116,13 @@ class ShareMatcher:
             ramps[ramp_index] = replace(ramps[ramp_index], step_index=step_index)
             return find_current_share(replace(rollout, ramps=tuple(ramps)), labels).fraction
 
+        rollout = _select_share(rollout, labels)
         fraction = find_current_share(rollout, labels).fraction
-        is_final = fraction == find_share(rollout, labels).fraction
-        for index, ramp in enumerate(() if is_final else rollout.ramps):
+        if fraction == find_share(rollout, labels).fraction:
+            return _Schedule(0, _compute_limits([fraction]))
+        ramps = (replace(r, origin=r.origin and _select_share(r.origin, labels)) for r in rollout.ramps)
+        rollout = replace(rollout, ramps=tuple(ramps))
+        for index, ramp in enumerate(rollout.ramps):
             if ramp.progress < 1 and find_fraction(index, ramp.step_count) != fraction:
                 fractions = (find_fraction(index, i) for i in range(ramp.step_index, ramp.step_count + 1))
                 first_key = self._ramp_ids.index(ramp.ramp_id) << STEP_BITS | ramp.step_index
