@@ -1,5 +1,6 @@
 """Neither a passing error of the environment nor one failed episode stops training."""
 
+import contextlib
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 
@@ -15,10 +16,12 @@ from fleetgrad.coordinator.job_inputs import capture_job
 from fleetgrad.coordinator.rounds import create_step_context
 from fleetgrad.envs.gymnasium_task import GymnasiumTask
 from fleetgrad.learning.interface import GradientBatch
+from fleetgrad.learning.learner import NaturalGradientLearner
 from fleetgrad.learning.prefetch import PrefetchingSimulator
 from fleetgrad.learning.simulator import Simulator
 from fleetgrad.server.follower import ArchiveFollower
 from fleetgrad.server.learner.job import JobLearner
+from fleetgrad.server.learner.reseeding import ReseedingLearner
 from fleetgrad.storage.archive import Archive
 from tests.coordinator.harness import SERVER_PRIVATE_KEY
 from tests.server.harness import JOB
@@ -118,3 +121,39 @@ def test_one_failed_episode_in_a_hundred_is_omitted(compute_step, monkeypatch, f
     monkeypatch.setattr(PendulumEnv, "step", step_or_fail)
     result = compute_step()
     assert result.delta.any() and np.isfinite(list(result.diagnostics.values())).all()
+
+
+@pytest.mark.parametrize("method_name", ["prepare_step", "prepare_rows", "compute_step"])
+@pytest.mark.parametrize("failure_count", [1, 2])
+def test_learner_whose_call_failed_is_never_called_again(
+    archive_path, monkeypatch, method_name, failure_count
+):
+    """halfway-2. The second failure is that of the other seed."""
+    failed_learners, called_learners = [], []
+
+    def call_or_fail(learner, *arguments):
+        called_learners.append(learner)
+        if len(failed_learners) < failure_count:
+            failed_learners.append(learner)
+            raise MemoryError
+
+    monkeypatch.setattr(NaturalGradientLearner, "prepare_step", lambda *arguments: None)
+    monkeypatch.setattr(NaturalGradientLearner, method_name, call_or_fail)
+    config = SimpleNamespace(data_path=archive_path.parent, archive_path=archive_path)
+    learner = JobLearner(config, ArchiveFollower(archive_path), SERVER_PRIVATE_KEY)
+    batch = GradientBatch(np.zeros((1, 1), np.float32), np.zeros(1, np.int64), np.arange(1), 0)
+    arguments = {"prepare_step": [], "prepare_rows": [batch.base_versions], "compute_step": [batch]}
+    for version in (0, 0, 1):
+        with contextlib.suppress(MemoryError):
+            context = SimpleNamespace(parent_version=version, round_index=version)
+            getattr(learner, method_name)(context, *arguments[method_name])
+    assert [called_learners.count(failed) for failed in failed_learners] == [1] * failure_count
+
+
+def test_other_seed_does_not_get_the_whitened_rows_of_the_failed_one():
+    def create_learner(seed):
+        return SimpleNamespace(compute_step=(lambda _, batch: batch) if seed else raise_connection_error)
+
+    rows, context = np.zeros((1, 1), np.float32), SimpleNamespace(parent_version=0, round_index=0)
+    batch = GradientBatch(rows, np.zeros(1, np.int64), np.arange(1), 0, whitened_rows=rows)
+    assert ReseedingLearner(create_learner, 0).compute_step(context, batch).whitened_rows is None

@@ -183,6 +183,18 @@ def test_defect_in_one_answer_does_not_stop_the_worker(worker, monkeypatch):
     asyncio.run(run_test())
 
 
+def test_failed_allocation_in_an_answer_ends_the_worker(worker, monkeypatch):
+    """halfway-2: it can interrupt any update of the worker's state."""
+
+    async def run_test():
+        worker.send_request(recovers_sequence=True)
+        with pytest.raises(MemoryError):
+            worker.service._answer_exchanges(worker.service._gateway.take_unconfirmed(), None)
+
+    monkeypatch.setattr(Outcomes, "find_highest_sequence", Mock(side_effect=MemoryError))
+    asyncio.run(run_test())
+
+
 def test_request_with_a_session_passes_waiting_first_contacts(worker):
     async def run_test():
         worker.send_request()

@@ -1,6 +1,7 @@
 """A decided key is never reported as undecided, and every process agrees on the keys that may be decided."""
 
 import contextlib
+import itertools
 import random
 
 import pytest
@@ -131,3 +132,33 @@ def test_misuse_that_spreads_numbers_leaves_a_free_run(tmp_path):
     with contextlib.closing(Archive(tmp_path / "archive.sqlite", read_only=True)) as reader:
         sequence = find_recovery_sequence(reader.iterate_used_ranges(1))
         assert not reader.find_decided_keys([(1, sequence + step) for step in range(1, 2**20, 2**12)])
+
+
+@pytest.mark.parametrize("failed_call_index", range(2 * PARTITION_ROUND_COUNT))
+@pytest.mark.parametrize(
+    ("owner", "name"), [(decision_store, "merge_tables"), (decision_store._HighestSequences, "add_keys")]
+)
+def test_reader_loses_no_key_after_a_failed_allocation(tmp_path, monkeypatch, owner, name, failed_call_index):
+    """halfway-2."""
+    path, function, call_indexes = tmp_path / "archive.sqlite", getattr(owner, name), itertools.count()
+    coordinator, keys, failure_count = create_coordinator(path=path), [], 0
+    coordinator.archive.connection.execute("PRAGMA synchronous = OFF")
+    reader = Archive(path, read_only=True)
+
+    def call_or_fail(*arguments):
+        if next(call_indexes) == failed_call_index:
+            raise MemoryError
+        return function(*arguments)
+
+    for round_index in range(3 * PARTITION_ROUND_COUNT):
+        keys.append((round_index + 1, 7))
+        commit_round(coordinator, keys[-1:])
+        reader.refresh_state()
+        with monkeypatch.context() as patches:
+            patches.setattr(owner, name, call_or_fail)
+            try:
+                reader.find_decided_keys(keys)
+            except MemoryError:
+                failure_count += 1
+        assert reader.find_decided_keys(keys) == set(keys)
+    assert failure_count == 1

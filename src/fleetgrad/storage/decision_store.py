@@ -67,11 +67,12 @@ class OpenPartition:
         """Their values are entry indexes."""
 
     def add_round(self, entry_index: int, keys: Keys) -> None:
-        self.end_round, self.key_count = self.end_round + 1, self.key_count + len(keys)
-        tables = [KeyTable(keys, np.full(len(keys), entry_index, np.uint32))]
-        while self.tables and len(self.tables[-1].keys) <= 2 * sum(len(table.keys) for table in tables):
-            tables.append(self.tables.pop())
-        self.tables.append(merge_tables(tables))
+        """An exception, such as `MemoryError`, changes nothing: the assignment follows all allocations."""
+        kept, tables = self.tables.copy(), [KeyTable(keys, np.full(len(keys), entry_index, np.uint32))]
+        while kept and len(kept[-1].keys) <= 2 * sum(len(table.keys) for table in tables):
+            tables.append(kept.pop())
+        kept.append(merge_tables(tables))
+        self.tables, self.end_round, self.key_count = kept, self.end_round + 1, self.key_count + len(keys)
 
     @property
     def filled_fraction(self) -> float:
@@ -149,9 +150,10 @@ class DecisionStore:
         return partition
 
     def _add_keys(self, partition: OpenPartition, entry_index: int, keys: Keys) -> None:
-        partition.add_round(entry_index, keys)
+        """After an exception the call is repeated. Only `_highest` tolerates that, so it comes first."""
         if self._highest:
             self._highest.add_keys(keys)
+        partition.add_round(entry_index, keys)
 
     def _load_highest_sequences(self, partition: OpenPartition) -> _HighestSequences:
         if self._highest is None:

@@ -288,7 +288,7 @@ class GatewayService:
             return self._gateway.answer_exchanges(
                 batch, self._get_fleet_time(), timer.limit_rows if timer else iter
             )
-        except sqlite3.DatabaseError:
+        except (sqlite3.DatabaseError, MemoryError):  # an allocation can fail in the middle of any update
             raise
         except Exception:  # a defect must not end the worker and discard all pending submissions
             if middle := len(batch) // 2:

@@ -1,6 +1,7 @@
 """The learner of the committed job. A replica that cannot reproduce that job never steps."""
 
 import asyncio
+import contextlib
 import gc
 import hashlib
 import logging
@@ -8,7 +9,7 @@ import math
 import os
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 
 from fleetgrad.arrays import IntArray
@@ -64,27 +65,35 @@ class JobLearner:
         self.on_load: Callable[[], None] = lambda: None
         """Runs before `load_or_exit` calls the environment's code, which can keep the GIL."""
 
+    @contextlib.contextmanager
+    def _discard_failed_learner(self) -> Iterator[None]:
+        """Its caches may be half updated, and the environment's objects may stay broken."""
+        try:
+            yield
+        except Exception:
+            with self._lock:
+                self._learner = None
+            raise
+
     def prepare_step(self, context: StepContext) -> None:
         learner, round_seconds = self._load_learner(), get_round_wall_seconds(self._follower.state)
         max_seconds = max(_SLOW_PREPARATION_SHARE * round_seconds, _MIN_SLOW_PREPARATION_SECONDS)
         is_leader = self._stepped_round_index >= context.round_index - 1
         self._pool.is_enabled = is_leader and self._max_cpu_seconds > max_seconds and not detect_starvation()
         start_seconds = time.thread_time()
-        learner.prepare_step(context)
+        with self._discard_failed_learner():
+            learner.prepare_step(context)
         self._max_cpu_seconds = max(self._max_cpu_seconds, time.thread_time() - start_seconds)
 
     def prepare_rows(self, context: StepContext, base_versions: IntArray) -> RowSpace | None:
-        return self._load_learner().prepare_rows(context, base_versions)
+        with self._discard_failed_learner():
+            return self._load_learner().prepare_rows(context, base_versions)
 
     def compute_step(self, context: StepContext, batch: GradientBatch) -> StepResult:
-        try:
+        with self._discard_failed_learner():
             self.prepare_step(context)  # an overloaded learner closes rounds without a separate preparation
             self._stepped_round_index = context.round_index
             return self._load_learner().compute_step(context, batch)
-        except Exception:
-            with self._lock:
-                self._learner = None  # the environment's objects may stay broken after their cause has ended
-            raise
 
     def _load_learner(self) -> IncrementalLearner:
         with self._lock:

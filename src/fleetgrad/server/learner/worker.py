@@ -165,6 +165,7 @@ class StepWorker:
         await self._submit_call(self._prepare_rows, candidates)
 
     def _prepare_rows(self, candidates: list[Candidate]) -> None:
+        self._early_rows = None  # a failure discards the learner that whitened them
         self._archive.refresh_state()
         if self._incremental_learner:
             state = self._archive.state
@@ -186,6 +187,10 @@ class StepWorker:
     def _resume_commit(self, commit: RoundCommit, action_result: object) -> Action | Round | None:
         self._archive.refresh_state()
         with log_phase("resume_commit", self._archive.state.round_index) as fields:
-            action = resume_commit(commit, action_result)
+            try:
+                action = resume_commit(commit, action_result)
+            except Exception:
+                self._early_rows = None  # as in `_prepare_rows`
+                raise
             fields["next_action"] = type(action).__name__
         return action
