@@ -1,6 +1,8 @@
 """No restart or missing input changes the mode, an override, the interlock or the recovery limit."""
 
+import errno
 import math
+import os
 import random
 import threading
 
@@ -355,3 +357,25 @@ def test_override_is_applied_and_saved_if_no_thread_can_start(tmp_path, monkeypa
         setpoints = controller.choose_setpoint(None, create_plan(32, 0), hour, Readings(24, 32, 0.5, 1), 22)
         assert setpoints.cooling == 22
     assert {path.name for path in tmp_path.iterdir()} == {"control-state", "control-state-copy", "day-0"}
+
+
+@pytest.mark.parametrize("error_number", [errno.EACCES, errno.EIO])
+def test_controller_starts_with_an_unreadable_state_directory(tmp_path, monkeypatch, error_number):
+    """unreadable-1. It acts as with a damaged state."""
+    read_status = os.stat
+
+    def choose_setpoint():
+        controller = create_controller(tmp_path)
+        setpoints = controller.choose_setpoint(None, create_plan(32, 0), 1, Readings(24, 32, 0.5, 1), 22)
+        return setpoints, controller.fault
+
+    def read_status_or_fail(path, **options):
+        if str(path).startswith(str(tmp_path)):
+            raise OSError(error_number, os.strerror(error_number))
+        return read_status(path, **options)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(os, "stat", read_status_or_fail)
+        setpoints, fault = choose_setpoint()
+    (tmp_path / "control-state").write_bytes(b"damaged")
+    assert (setpoints, fault) == choose_setpoint() and fault == DeviceFault.STORAGE

@@ -2,6 +2,8 @@ import errno
 import os
 import pickle
 
+import pytest
+
 from fleetgrad.agent.document_directory import DocumentDirectory
 from fleetgrad.agent.store import FileStore
 
@@ -29,3 +31,18 @@ def test_document_on_a_disk_that_fails_every_call_is_not_deleted(tmp_path, monke
         is_deleted = directory.delete_document("name", "a")
     assert not is_deleted
     assert directory.delete_document("name", "a") and directory.delete_document("absent", "a")
+
+
+@pytest.mark.parametrize("is_read", [False, True])
+@pytest.mark.parametrize("later_id", [None, "a", "b"])
+def test_document_on_an_unmounted_volume_is_not_deleted(tmp_path, is_read, later_id):
+    """batch-2: the path leads to the empty mount point, and the volume may return."""
+    directory = DocumentDirectory(path := tmp_path / "state")
+    (DocumentDirectory(path) if is_read else directory).write_document("name", {"id": "a"})
+    if is_read:
+        directory.read_document("name", dict)
+    path.rename(tmp_path / "volume")
+    if later_id:
+        directory.write_document("name", {"id": later_id})
+    assert not directory.delete_document("name", "a")
+    assert directory.write_document("name", {"id": "c"}) and directory.delete_document("name", "c")

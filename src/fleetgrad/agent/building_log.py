@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pathlib import Path
 
 from fleetgrad.agent.control_state import ControlState
-from fleetgrad.agent.document_directory import DocumentDirectory
+from fleetgrad.agent.document_directory import DocumentDirectory, is_absent
 from fleetgrad.agent.persistence import read_server_public_key
 from fleetgrad.agent.policy_sync import Policy
 from fleetgrad.agent.store import Document, FileStore
@@ -103,7 +103,7 @@ class DayLog:
 
         if state := self._documents.read_document("control-state", decode_state):
             return state
-        if (self._directory / "control-state").exists():
+        if not is_absent(self._directory / "control-state"):
             state = self._documents.read_document("control-state-copy", decode_state)
             # Releases up to 0.8.0 do not update the copy.
             if state and (not self or (state.time or 0) >= self._records[-1].latest_time):

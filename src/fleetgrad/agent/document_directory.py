@@ -9,12 +9,22 @@ from fleetgrad.agent.loggers import get_logger
 from fleetgrad.agent.store import Document, FileStore
 
 _WRITE_TIMEOUT_SECONDS = 10.0
+_MAX_RECORDED_ID_COUNT = 64
+_DIRECTORY_IDS_LOCK = threading.Lock()
 
 Value = TypeVar("Value")
 logger = get_logger(__name__)
 
 
-def _is_absent(path: Path) -> bool:
+def _read_directory_id(directory: Path) -> tuple[int, int] | None:
+    try:
+        status = directory.stat()
+    except OSError:
+        return None
+    return status.st_dev, status.st_ino
+
+
+def is_absent(path: Path) -> bool:
     """Any other error, such as EIO, proves nothing."""
     try:
         path.stat()
@@ -34,6 +44,8 @@ class DocumentDirectory:
         """None unless a write has exceeded its timeout and may still take effect."""
         self._unsaved_documents: dict[str, Document] = {}
         self._failed_names: set[str] = set()
+        self._directory_ids: dict[str, frozenset[tuple[int, int]]] = {}
+        """By a document's "id", the (st_dev, st_ino) of each directory in which it was read or written."""
 
     def __reduce__(self) -> tuple[object, ...]:
         """A copy has its own lock and writer."""
@@ -43,6 +55,7 @@ class DocumentDirectory:
     def read_document(self, name: str, decode: Callable[[Document], Value]) -> Value | None:
         try:
             if (document := FileStore(self._directory).read(name)) is not None:
+                self._record_directory(document)
                 return decode(document)
             if (self._directory / name).exists():
                 raise ValueError("the checksum does not match")
@@ -60,11 +73,22 @@ class DocumentDirectory:
         """Delete the document unless it has another "id". Return False if a restart could still read it."""
         with self._lock:
             has_pending_write = self._writer is not None
-        is_absent = not has_pending_write and (
-            _is_absent(self._directory / name)
+        is_deleted = not has_pending_write and (
+            is_absent(self._directory / name)
             or self.read_document(name, lambda document: document["id"] != document_id)
         )
-        return is_absent or self.write_document(name, {})
+        is_deleted = is_deleted or self.write_document(name, {})
+        # After its volume is unmounted, the path leads to another directory.
+        directory_ids = self._directory_ids.get(document_id, frozenset())
+        return is_deleted and directory_ids <= {_read_directory_id(self._directory)}
+
+    def _record_directory(self, document: Document) -> None:
+        if (document_id := document.get("id")) and (directory_id := _read_directory_id(self._directory)):
+            with _DIRECTORY_IDS_LOCK:
+                ids = self._directory_ids
+                ids[document_id] = ids.get(document_id, frozenset()) | {directory_id}
+                if len(ids) > _MAX_RECORDED_ID_COUNT:
+                    del ids[next(iter(ids))]
 
     def _start_writer(self, name: str, document: Document) -> bool:
         self._unsaved_documents[name] = document
@@ -86,7 +110,9 @@ class DocumentDirectory:
     def _write_files(self, documents: dict[str, Document]) -> None:
         for name, document in documents.items():
             try:
-                FileStore(self._directory).write(name, document)
+                store = FileStore(self._directory)
+                self._record_directory(document)
+                store.write(name, document)
                 self._failed_names.discard(name)
             except OSError as error:
                 self._failed_names.add(name)
