@@ -256,6 +256,31 @@ def test_persistent_daemon_receives_a_stop_between_commands(device, command):
     assert device.wait_for_result(process).status == 0
 
 
+@pytest.mark.parametrize("name", ["lock", "session", "socket"])
+def test_persistent_daemon_receives_a_stop_with_an_unusable_state(device, name):
+    """service-ro-1."""
+    device.wait_for_daemon_exit()
+    (device.state_directory / name).mkdir() if name == "socket" else make_unopenable(device, name)
+    process = device.start_command("daemon", "--fetch-interval-seconds", "1")
+    device.wait_for_request()
+    assert fetch_policy(device)["may_act"] and has_permission_file(device)
+    commit_command(device, "stop")
+    device.serve_until(lambda: not has_permission_file(device))
+    process.terminate()
+    assert device.wait_for_result(process).status == 0
+
+
+def test_persistent_daemon_exits_once_its_state_is_writable(device):
+    device.wait_for_daemon_exit()
+    make_unopenable(device, "lock")
+    process = device.start_command("daemon", "--fetch-interval-seconds", "1")
+    device.wait_for_request()
+    (device.state_directory / "lock").unlink()
+    assert device.submit_gradient(device.write_gradient(0, 1)).status == 0
+    result = device.wait_for_result(process)
+    assert result.status == 1 and "has become writable" in result.error
+
+
 @pytest.mark.parametrize("change", ["provisioning file", "deleted"])
 def test_persistent_daemon_exits_if_its_files_are_replaced(device, tmp_path, change):
     process = start_persistent_daemon(device)

@@ -8,6 +8,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 enum {
@@ -20,11 +21,14 @@ enum {
     /* For how long it waits for a certificate. A provisioned address may have been retired. */
     CERTIFICATE_WAIT_MILLISECONDS = 2000,
     LOCK_RETRY_MILLISECONDS = 200,
+    /* For how long a service that could not load its state runs before a submit makes it try again. */
+    MIN_MEMORY_ONLY_MILLISECONDS = 300000,
 };
 
 static client_service service;
 static udp_transport transport;
 static int listener = -1;
+static char *runtime_socket_directory; /* NULL unless the listener is there. */
 
 static void forward_diagnostic(bool is_error, const char *text) {
     for (size_t index = 0; index < MAX_CONNECTION_COUNT; index++) {
@@ -159,15 +163,23 @@ static int64_t get_max_idle_milliseconds(void) {
 
 /* Returns why the daemon cannot continue, or NULL after a signal or the last command. */
 static const char *serve_commands(void) {
+    int64_t reload_time = get_monotonic_milliseconds() + MIN_MEMORY_ONLY_MILLISECONDS;
     for (int64_t exit_time = INT64_MAX;; wait_for_event(exit_time)) {
         if (!check_store_lock(&service.store)) {
             apply_queued_replies();
             return "the state directory was deleted or replaced";
         }
+        if (service.is_persistent && service.store.lock_descriptor < 0 &&
+            can_open_lock_file(&service.store)) {
+            apply_queued_replies();
+            return "the state directory has become writable";
+        }
         bool is_terminated = get_pending_signal(), has_command = run_iteration();
         if (service.is_outdated)
             return "a command has used the state directory with another provisioning file or release";
         int64_t now = get_monotonic_milliseconds();
+        if (service.has_unsaved_submit && service.store.lock_descriptor >= 0 && now >= reload_time)
+            return "a submit needs the state, which the daemon could not load or save at its start";
         if (has_command || service.is_persistent)
             exit_time = INT64_MAX;
         else if (now + get_max_idle_milliseconds() < exit_time)
@@ -177,18 +189,33 @@ static const char *serve_commands(void) {
     }
 }
 
+/* The service must receive stops even if the state directory is read-only. */
+static void open_listener(const state_store *store) {
+    if (store->lock_descriptor >= 0 && (listener = listen_in_directory(store->directory)) < 0)
+        report_file_error("create a socket in", store->directory, false);
+    if (listener >= 0 || !service.is_persistent)
+        return;
+    if ((runtime_socket_directory = get_runtime_socket_directory(store->directory))) {
+        mkdir(runtime_socket_directory, 0700);
+        listener = listen_in_directory(runtime_socket_directory);
+    }
+    if (listener < 0)
+        report_file_error("create a socket in the runtime directory for", store->directory, true);
+}
+
 static const char *run_daemon(uint32_t fetch_interval_seconds) {
     state_store *store = &service.store;
     init_transport(&transport);
     init_service(&service, fetch_interval_seconds);
-    if (store->lock_descriptor >= 0 && (listener = listen_in_directory(store->directory)) < 0)
-        report_file_error("create a socket in", store->directory, service.is_persistent);
+    open_listener(store);
     const char *failure = serve_commands();
     command_connection *connections[] = {service.fetch_connection, service.submit.connection};
     for (size_t index = 0; index < 2; index++)
         if (failure && connections[index])
             fail_command(&service, connections[index], "%s; it is safe to repeat the command", failure);
-    if (listener >= 0 && store->lock_descriptor >= 0)
+    if (runtime_socket_directory)
+        delete_socket_file(runtime_socket_directory);
+    else if (listener >= 0 && store->lock_descriptor >= 0)
         delete_socket_file(store->directory);
     for (size_t index = 0; index < MAX_CONNECTION_COUNT; index++)
         if (service.connections[index].channel.descriptor >= 0)
@@ -229,7 +256,7 @@ void run_persistent_daemon(const provisioning *device, const char *state_directo
             return;
     }
     if (service.store.is_memory_only)
-        exit_with_error("the daemon needs to read and write state_directory=%s", state_directory);
+        report_warning("cannot use state_directory=%s, so every submit will fail", state_directory);
     const char *failure = run_daemon(fetch_interval_seconds);
     set_diagnostic_handler(NULL);
     if (failure)

@@ -1,6 +1,7 @@
 #include "daemon_connection.h"
 
 #include "daemon.h"
+#include "permission_file.h"
 #include "system.h"
 
 #include <fcntl.h>
@@ -218,6 +219,16 @@ static bool may_reconnect(void) {
     return WIFEXITED(status) && (WEXITSTATUS(status) == EXIT_STATE_LOCKED || WEXITSTATUS(status) == 0);
 }
 
+/* Returns -1 if no daemon listens. */
+static int connect_to_listener(const char *state_directory) {
+    int descriptor = connect_in_directory(state_directory);
+    char *directory = descriptor < 0 ? get_runtime_socket_directory(state_directory) : NULL;
+    if (directory)
+        descriptor = connect_in_directory(directory);
+    free(directory);
+    return descriptor;
+}
+
 void connect_to_daemon(const command_request *request) {
     connection.request = *request;
     connection.channel.descriptor = -1;
@@ -230,7 +241,7 @@ void connect_to_daemon(const command_request *request) {
     for (;; poll(NULL, 0, CONNECT_RETRY_MILLISECONDS)) {
         connection.daemon_pid = 0;
         connection.is_daemon_exiting = false;
-        int descriptor = connect_in_directory(request->state_directory);
+        int descriptor = connect_to_listener(request->state_directory);
         open_channel(&connection.channel, descriptor >= 0 ? descriptor : start_daemon());
         queue_array_message(&connection.channel, gradient_size ? MESSAGE_START_SUBMIT : MESSAGE_START_FETCH,
                             &request->start, sizeof request->start, request->gradient, gradient_size);

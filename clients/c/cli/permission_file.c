@@ -64,6 +64,19 @@ char *create_permission_target_path(const provisioning *device) {
     return path;
 }
 
+char *get_runtime_socket_directory(const char *state_directory) {
+    struct stat status;
+    char *parent = stat(state_directory, &status) == 0 ? create_runtime_directory() : NULL;
+    if (!parent)
+        return NULL;
+    char name[48];
+    snprintf(name, sizeof name, "/%llx-%llx", (unsigned long long)status.st_dev,
+             (unsigned long long)status.st_ino);
+    char *directory = join_strings(parent, name);
+    free(parent);
+    return directory;
+}
+
 static bool delete_file(const char *path) {
     struct stat status;
     if (lstat(path, &status) != 0 && errno == ENOENT)

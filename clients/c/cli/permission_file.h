@@ -17,6 +17,10 @@ void open_permission_file(permission_file *file, const char *state_directory, co
 /* Returns the path in the runtime directory, or NULL if that is unusable. The caller frees it. */
 char *create_permission_target_path(const provisioning *device);
 
+/* Returns the path of the directory in which the service listens if it cannot in `state_directory`, or NULL
+ * with errno. The caller frees it. */
+char *get_runtime_socket_directory(const char *state_directory);
+
 bool has_permission_file(const permission_file *file);
 
 /* A failure of these two is only a warning. The second returns false if the permission may remain. */

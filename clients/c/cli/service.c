@@ -231,6 +231,7 @@ static void start_command(client_service *service, command_connection *connectio
         if (service->has_unprinted_rollback)
             report_stop(service, connection, false);
         if (!is_fetch) {
+            service->has_unsaved_submit = service->is_persistent && service->store.is_memory_only;
             start_submit(service, start, gradient_size);
             return;
         }

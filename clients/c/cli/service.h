@@ -43,6 +43,7 @@ typedef struct {
     bool has_printed_lease;      /* The firmware may hold a lease that only a printed line can end. */
     bool has_created_permission; /* The permission file stands for the lease of `client`. */
     bool has_unsaved_addresses;
+    bool has_unsaved_submit;     /* A submit has reached a service that runs in memory. */
     bool is_outdated;            /* A command has another provisioning file or release. */
 } client_service;
 

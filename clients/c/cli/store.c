@@ -42,6 +42,19 @@ record_owner get_record_owner(const provisioning *device) {
     return owner;
 }
 
+static int open_lock_file(const char *path) {
+    return open(path, O_RDWR | O_CREAT, 0600);
+}
+
+bool can_open_lock_file(const state_store *store) {
+    char *path = join_strings(store->directory, "/lock");
+    int descriptor = open_lock_file(path);
+    free(path);
+    if (descriptor >= 0)
+        close(descriptor);
+    return descriptor >= 0;
+}
+
 /* Returns false if another process has locked the directory, or any byte of the lock file. */
 static bool lock_directory(state_store *store) {
     const char *directory = store->directory;
@@ -55,7 +68,7 @@ static bool lock_directory(state_store *store) {
         return false;
     }
     char *path = join_strings(directory, "/lock");
-    store->lock_descriptor = open(path, O_RDWR | O_CREAT, 0600);
+    store->lock_descriptor = open_lock_file(path);
     store->is_memory_only = store->lock_descriptor < 0;
     if (store->is_memory_only)
         report_file_error("open", path, errno == ENOTDIR);

@@ -109,6 +109,9 @@ bool open_store(state_store *store, const char *directory, const provisioning *d
 /* Returns false, and makes the store memory-only, if its lock file was deleted or replaced. */
 bool check_store_lock(state_store *store);
 
+/* Requires lock_descriptor < 0, because closing any descriptor of the file releases its lock. */
+bool can_open_lock_file(const state_store *store);
+
 fg_client_state get_saved_state(const state_store *store);
 
 /* Writes the records that have changed. Returns false if the session stays in memory. */
