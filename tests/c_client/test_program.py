@@ -1,6 +1,7 @@
 """The C program with concurrent and repeated commands, and with a failing disk."""
 
 import os
+import time
 
 import pytest
 
@@ -169,6 +170,7 @@ def test_gradient_of_an_earlier_rotation_has_the_active_block(new_device, fetche
     world = World(SMALL_SPEC, round_seconds=0.02, min_window_rounds=1, max_version_lag=6, rotation_versions=3)
     new_device.world, new_device.gateway = world, ScriptedGateway(world)
     for _ in range(6):
+        time.sleep(world.config.round_seconds)  # the client relies on rounds not closing early
         world.commit_round()
         if world.version == (6 if fetches_head else 2):
             fetch_policy(new_device)

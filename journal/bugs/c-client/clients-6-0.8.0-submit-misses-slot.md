@@ -11,4 +11,4 @@ A new state recovers its sequence number in the fetches from version 0, so its f
 
 **Cost.** One more small write for each `fetch`, and a lookup for each request of a device's first download. A state that an earlier release created after a loss, and that has never submitted, starts at 1, gets `CONFLICT`, and so takes one more round trip once.
 
-**Test.** `tests/c_client/test_submit_timing.py`.
+**Test.** `tests/c_client/test_submit_timing.py`. `test_gradient_of_an_earlier_rotation_has_the_active_block` then failed, because it closed four rounds sooner than the schedule that it had announced. It now waits `round_seconds` before each.
