@@ -288,6 +288,8 @@ class Archiver:
             raise
         except Exception as error:  # An invalid entry can fail in any decoder or table constraint.
             if len(entries) == 1:
+                if isinstance(error, MemoryError):  # it says nothing about the entry
+                    raise
                 raise ChainError(str(error)) from error
             for entry in entries:
                 await self._append_entries([entry])
