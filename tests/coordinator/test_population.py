@@ -228,3 +228,29 @@ def test_cluster_that_returns_does_not_shorten_later_windows(fleet, is_restore):
     fleet.run_rounds([300] * 3 + [800] * 24)
     lengths = {body.next_window_rounds for body in fleet.coordinator.archive.iterate_rounds(first_round)}
     assert lengths == {0, 8}
+
+
+@pytest.mark.parametrize("min_submission_probability", [0.2, 0.4, 0.6])
+@pytest.mark.parametrize("arrival_rounds", [1, 50])
+def test_slow_agents_that_skip_windows_stay_in_the_population(min_submission_probability, arrival_rounds):
+    """learner-10. Ten adversaries use every window. The other 40 agents begin within `arrival_rounds`."""
+    options = {"min_window_rounds": 1, "max_window_rounds": 1, "max_version_lag": 60}
+    coordinator, rng = Coordinator(1, min_active_agents=50, min_accepted_count=5, **options), random.Random(0)
+    gradient = coordinator.clients[0].create_submission().gradients[0]
+    first_rounds = {index: rng.randrange(arrival_rounds) for index in range(11, 51)}
+    for round_index in range(200):
+        version, probability = coordinator.state.version, rng.uniform(min_submission_probability, 0.8)
+        versions = dict.fromkeys(range(1, 11), version)
+        versions |= {
+            index: max(version - 10, 0)
+            for index, first_round in first_rounds.items()
+            if round_index >= first_round and rng.random() < probability
+        }
+        body = coordinator.close_round(
+            [
+                Candidate(index, round_index, base, rng.randbytes(8), gradient)
+                for index, base in versions.items()
+            ]
+        )
+        assert body.step is None or body.adversary_bound >= 10
+    assert coordinator.state.version > 140

@@ -180,3 +180,10 @@ def measure_small_pilots_correction(device_count, seed):
 @pytest.mark.slow
 def test_rounds_of_five_to_seven_rows_run_the_controls():
     assert measure_small_pilots_correction(12, seed=7221) < 0.2
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("device_count", "seed"), [(10, 7223), (7, 7221)], ids=["lag_of_4", "three_rows"])
+def test_honest_pilot_of_up_to_ten_devices_does_not_overrule_a_right_simulator(device_count, seed):
+    """learner-4 (0.8.0)."""
+    assert measure_small_pilots_correction(device_count, seed) < 0.2

@@ -45,6 +45,8 @@ _MAX_WINDOW_DIVISOR = 4
 """Limits how far a shortage of rows can raise each agent's traffic."""
 _SLOW_ROW_ROUNDS, _SLOW_ROW_SEARCH_ROUNDS = 16, 60
 """An agent whose rows are older than the first has already submitted for the slots of two usual windows."""
+_MIN_SKIPPING_DELAY_ROUNDS = 4
+"""An agent with less delay has a row in nearly every window, however short."""
 
 
 def read_forecast(committed: CommittedState) -> Forecast:
@@ -197,6 +199,24 @@ def _count_decided_rows_per_window(committed: CommittedState) -> float:
     return row_count / len(windows)
 
 
+def _estimate_slow_population(committed: CommittedState, forecast: Forecast) -> int:
+    """Count the distinct agents of many windows if most rows are older than a window. Otherwise return 0.
+
+    Slow agents skip windows, and adversaries need not, so a fifth of one window's agents is too low a bound.
+    Adversaries can rotate identities, so the result is at most the usual count or the current population.
+    """
+    state, first_round = committed.state, max(committed.state.round_index - _SLOW_ROW_SEARCH_ROUNDS, 0)
+    delay_rounds = max(state.window.round_count, _MIN_SKIPPING_DELAY_ROUNDS)
+    if not are_most_rows_slow(committed, delay_rounds, _SLOW_ROW_SEARCH_ROUNDS):
+        return 0
+    agent_count = len(find_agents_in_rounds(committed, first_round, state.round_index))
+    max_population = max(state.config.min_active_agents, forecast.population)
+    population = min(int(agent_count / MIN_PARTICIPATION), max_population)
+    first_step = next(body.step for body in committed.iterate_rounds(first_round) if body.step)
+    # The slowest agents of a new fleet have had no row yet.
+    return max(population, forecast.population) if first_step.version == 1 else population
+
+
 def _update_population(
     committed: CommittedState, forecast: Forecast, active_count: int, extrapolated_count: int
 ) -> Forecast:
@@ -225,6 +245,8 @@ def _update_population(
     if active_count >= MIN_PARTICIPATION * config.min_active_agents and has_decided_rows:
         reference_rounds = (state.windows[0].first_round, state.round_index + 1)
     population = max(active_count, min(forecast.population, lowest_population))
+    if population < max(config.min_active_agents, forecast.population):
+        population = max(population, _estimate_slow_population(committed, forecast))
     shrinking_seconds = (state.round_index + 1 - reference_rounds[1]) * config.round_seconds
     if not is_count_trusted and reference_rounds[1] and shrinking_seconds <= _MAX_CUT_OFF_SECONDS:
         population = max(population, config.min_active_agents)  # undoes the fall at the start of the cut-off
@@ -236,7 +258,7 @@ def _update_population(
     )
 
 
-@lru_cache(maxsize=1)
+@lru_cache(maxsize=2)
 def find_agents_in_rounds(committed: CommittedState, first_round: int, end_round: int) -> frozenset[int]:
     """Return the indexes of the agents with a decision from `first_round` until before `end_round`."""
     rounds = islice(committed.iterate_rounds(first_round), end_round - first_round)

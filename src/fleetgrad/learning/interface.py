@@ -46,6 +46,11 @@ class GradientBatch:
     """The adversaries' mean share of the rows, if they use every slot. `adversary_bound` also limits it."""
 
     @property
+    def mean_adversary_share(self) -> float:
+        """`adversary_share`, limited by the bound."""
+        return min(self.adversary_share, self.adversary_bound / len(self.gradients))
+
+    @property
     def adversary_vote_share(self) -> float:
         """The share of the rows that a vote over many rounds treats as arbitrary.
 

@@ -46,6 +46,7 @@ from fleetgrad.learning.defence.majority import (
     update_rollback_support,
 )
 from fleetgrad.learning.defence.monitor import REPEATED_ROLLBACK_VERSIONS
+from fleetgrad.learning.defence.persistent_groups import compute_defended_fraction
 from fleetgrad.learning.interface import GradientBatch, RowSpace, StepContext, StepResult
 from fleetgrad.learning.optimizer.corrective import Proposal, take_corrective_steps
 from fleetgrad.learning.optimizer.state import OptimizerState, encode_optimizer_state
@@ -66,8 +67,8 @@ Rows count with their tail weights. The majority's direction has `TailWeights.st
 _MAX_MAJORITY_STEP_FRACTION = 0.5
 """Of `step_size`. Longer steps along the majority's direction oscillate."""
 _MAX_VOTER_COUNT = 256
-_MIN_CONTROLLED_ROW_COUNT = 5
-"""The smallest default quorum. Fewer rows often dissent by chance, and the controls take seconds."""
+_MIN_CONTROLLED_ROW_COUNT = 3
+"""The smallest quorum with an adversary bound. Fewer rows often dissent, and the controls take seconds."""
 _MAX_UNDONE_LAG_COUNT = 8
 """A simulator that is overruled over this many lags after its first step had the fleet's consent."""
 _MIN_CURVATURE = 0.01
@@ -259,6 +260,8 @@ class NaturalGradientLearner:
         majority_gain = min(_MAX_MAJORITY_STEP_FRACTION * self._config.step_size / step_size, 1)
         # A conflict with a group that is larger than any coalition is no sign of an attack.
         majority_gain *= max(aggregate.tail_weights.step_fraction, reference.group_dissent.evidence)
+        if self._is_defended:
+            majority_gain *= compute_defended_fraction(batch.mean_adversary_share)
         lag_discount, correction = _compute_lag_discount(reference, batch), majority.correction
         if lag_discount < 1 and correction > MAX_QUIET_CORRECTION:
             correction = 1.0  # the simulator's remaining part would add up until newer rows arrive
@@ -311,7 +314,8 @@ class NaturalGradientLearner:
     ) -> float:
         """A dissent that the simulator's own controls share raises no correction.
 
-        If returns are skewed, the direction of a unit row depends on its episode count.
+        If returns are skewed, the direction of a unit row depends on its episode count, and so does the
+        effect of its lag. The controls therefore run the median version, which adversaries cannot choose.
         """
         previous = reference.majority.correction
         is_supported = is_simulator_supported(
@@ -333,8 +337,8 @@ class NaturalGradientLearner:
             return correction
         if len(vote.dissents) < _MIN_CONTROLLED_ROW_COUNT:
             return correction
-        *_, encoded_rows = reference.run_controls(np.array([reference.context.parent_version]))
-        projections = encoded_rows @ reference.dissent_axes.T + vote.lag_offsets.clip(min=0)
+        *_, encoded_rows = reference.run_controls(np.array([find_median_version(batch.base_versions)]))
+        projections = encoded_rows @ reference.dissent_axes.T
         return compute_correction(
             bound_control_dissent(compute_dissents(previous, projections, vote.predicted_medians))
         )

@@ -106,6 +106,14 @@ def estimate_memberships(loadings: FloatArray, adversary_bound: int) -> FloatArr
     return np.asarray(expit(log_odds) * separation * size_factor)
 
 
+def compute_defended_fraction(adversary_share: float) -> float:
+    """Return a factor in [0, 1] for the majority's step: 0 if the adversaries could form an exempt group.
+
+    Fast adversaries are in every round, so they have almost half of the rows when few slow agents arrive.
+    """
+    return float(np.interp(adversary_share, (_MAX_GROUP_SHARE, _EXEMPT_GROUP_SHARE), (1, 0)))
+
+
 class GroupWeights(NamedTuple):
     """Each field has one value per row. The weights are in (0, 1]."""
 
