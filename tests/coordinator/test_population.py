@@ -254,3 +254,17 @@ def test_slow_agents_that_skip_windows_stay_in_the_population(min_submission_pro
         )
         assert body.step is None or body.adversary_bound >= 10
     assert coordinator.state.version > 140
+
+
+@pytest.mark.parametrize("usual_count", [20, 50, 200])
+def test_population_of_a_pilot_halves_in_an_hour(usual_count):
+    """bound-5."""
+    options = {"min_window_rounds": 1, "max_window_rounds": 1, "min_accepted_count": 5}
+    coordinator = Coordinator(1, min_active_agents=usual_count, **options)
+    gradient = coordinator.clients[0].create_submission().gradients[0]
+    for round_index, agent_count in enumerate([usual_count] * 30 + [usual_count // 2] * 60):
+        version = coordinator.state.version
+        coordinator.close_round(
+            [Candidate(i, round_index, version, bytes(8), gradient) for i in range(1, agent_count + 1)]
+        )
+    assert read_forecast(coordinator.archive).population == pytest.approx(usual_count * 0.5**0.5, abs=2.5)

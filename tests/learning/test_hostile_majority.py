@@ -7,7 +7,7 @@ from fleetgrad.learning.calibration.coverage import MAX_RANGE_ERROR
 from fleetgrad.learning.defence.majority import MAX_QUIET_CORRECTION
 from fleetgrad.learning.evaluation import evaluate_returns
 from tests.agent.returns import run_check
-from tests.learning.harness import Fleet, GroupedTask, TrackingTask
+from tests.learning.harness import Fleet, GroupedTask, TrackingEpisodes, TrackingTask
 
 pytestmark = pytest.mark.slow
 
@@ -57,3 +57,41 @@ def test_takeover_raises_a_lasting_alert_and_devices_refuse_its_policy(task, max
     assert fleet.evaluate_gain() > 0
     assert all(is_alerting(train_under_attack(fleet)) for _ in range(10))
     assert fleet.evaluate_gain() > min_gain or measure_acting_share(fleet) <= 0.04
+
+
+class NegatedEpisodes(TrackingEpisodes):
+    def step(self, actions):
+        rewards, finished = super().step(actions)
+        return self.signs * rewards, finished
+
+
+class NegatedRewardTask(GroupedTask):
+    """The first 28 devices honestly have the opposite reward, which the simulator lacks."""
+
+    def start_episodes(self, population, member_indexes, episode_seeds):
+        original = super().start_episodes(population, member_indexes, episode_seeds)
+        episodes = NegatedEpisodes(original._observations, original._gain)
+        episodes.signs = np.where((population != "simulator") & (member_indexes < 28), -1, 1)
+        return episodes
+
+
+def test_hostile_majority_sends_the_rows_of_an_honest_fleet_that_gains_by_its_policy():
+    """review-15 (0.8.0): a rule that rolls back the first fleet also removes the gain of the second."""
+    attacked, honest = Fleet(GroupedTask()), Fleet(NegatedRewardTask())
+    train_under_attack(attacked, 12)
+    honest.train_policy(12, rotation_rounds=10)
+    assert attacked.versions[12].digest == honest.versions[12].digest
+    members, changes = np.arange(40), []
+    for fleet in (attacked, honest):
+        first_returns, last_returns = (
+            evaluate_returns(
+                fleet.basis.spec,
+                fleet.basis.reconstruct(fleet.versions[version]),
+                fleet.task,
+                members,
+                members,
+            )
+            for version in (0, 12)
+        )
+        changes.append(np.mean(last_returns - first_returns))
+    assert changes[0] < -0.1 and changes[1] > 0.1

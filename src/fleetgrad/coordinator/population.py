@@ -28,6 +28,8 @@ MIN_POPULATION_FRACTION = 0.25
 """Of `min_active_agents`: the lower limit of the population."""
 HALF_LIFE_SECONDS = 3600.0
 """The population halves in no less than this time."""
+_DITHER_INCREMENT = (5**0.5 - 1) / 2
+"""Its multiples modulo 1 are evenly spread."""
 ARRIVAL_SECONDS = 600.0
 """How long a new fleet must be active before its count is trusted, so that slow links are included."""
 _MAX_CUT_OFF_SECONDS = 1800.0
@@ -233,6 +235,8 @@ def _update_population(
         decided_count = min(active_count, _count_decided_rows_per_window(committed))
         is_count_trusted = decided_count > 2 * config.max_adversary_fraction * forecast.population
         decayed_population = forecast.population * 0.5 ** (window_seconds / HALF_LIFE_SECONDS)
+        # The dither makes the rounding unbiased. A pilot would otherwise lose one agent in every window.
+        decayed_population += state.window.index * _DITHER_INCREMENT % 1
     # One low window lowers nothing: the fleet may have vanished during it.
     recent_count = max(active_count, state.active_count)
     if forecast.sampling:  # no agents are expected, so those that return from an outage would be a surplus
