@@ -7,6 +7,7 @@ import pytest
 
 from fleetgrad.config.scenario import load_scenario
 from fleetgrad.simulation.runner import simulate_scenario
+from tests.learning.test_controls import measure_small_pilots_correction
 
 DIRECTORY = Path(__file__).parents[2] / "scenarios" / "wrong_simulator"
 pytestmark = pytest.mark.slow
@@ -70,3 +71,8 @@ def test_attacked_fleet_on_slow_links_is_above_version_0_at_hour_1():
     overrides += ["fleet.attack=member_selection", "fleet.link_options.min_delay_seconds=150"]
     report = simulate("ice_store", *overrides)
     assert report.final_return >= report.curve[0].mean_return
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learner-4 (0.8.0): two rows run no controls")
+def test_two_honest_devices_do_not_overrule_a_right_simulator():
+    assert measure_small_pilots_correction(2, seed=9324) < 0.2

@@ -81,6 +81,8 @@ Three rules were worked through on those rows, and none was run:
 - Follow such a group as far as that nears version 0. Adversaries can add a harmful direction of about the length of the good change.
 - Continue against such a group only with the median's support. A fifth shifts the median enough. With the proved quantile instead, it could stall `pump`.
 
+Three other rules [were run, and failed](../../decisions/fast-adversaries.md#majority-2-what-failed). No test shows two fleets with equal rows: this attack adapts to each round, and no honest task is known to send its rows.
+
 `test_attack_on_a_minority_leaves_the_policy_above_version_0_at_hour_1` is expected to fail.
 
 Over six hours on seed 9511, `freezer` under `graded_descent` keeps over 0.9 of the honest gain for 2.5 hours, and 0.5 to 0.7 from hour 4. Its small group ends at -25.7, against -5.7.

@@ -30,4 +30,6 @@ A model tester found that `member_selection` holds `ice_store.toml` at -6 there 
 The simulator saturates the actions before the rows arrive. The median row then exceeds the controls by about 0.15 on the probe and 0.1 against the simulator, which are the vote's tolerances. The honest median opposes the change by only 0.02.
 47 of the first 58 rounds also exceeded the adversary bound. Limiting the blind steps had not helped under this attack (-7.2). Omitting the suspects from the vote is untried, and would void its proof.
 
+The bound [now holds](../../decisions/fast-adversaries.md), which did not help. That file has [two more failed rules and three failed axes](../../decisions/fast-adversaries.md#margin-5-on-slow-links-what-failed). `veto` does the same, and so does a delay of 40 s.
+
 `test_attacked_fleet_on_slow_links_is_above_version_0_at_hour_1` is expected to fail.
