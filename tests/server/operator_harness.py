@@ -100,7 +100,13 @@ class ArchiveCluster:
         if isinstance(request, api.GetStatus):
             replicas = [SimpleNamespace(name="replica-0", release=__version__)]
             state = self.archive.state
-            repository = state.repository and {"url": state.repository.url}
+            repository = state.repository and documents.RepositoryStatus(
+                state.repository.url,
+                "fenced" if state.fence_reason else "available",
+                0,
+                0.0,
+                state.fence_reason,
+            )
             fields = {name: getattr(state, name) for name in ("job_index", "head_index", "version")}
             return SimpleNamespace(replicas=replicas, repository=repository, **fields)
         if isinstance(request, api.SummarizeRollout):

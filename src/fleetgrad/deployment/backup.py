@@ -113,8 +113,19 @@ def _download_archive(client: AdminClient, path: Path) -> None:
     raise UnavailableError(f"no replica delivered an intact archive ({causes})")
 
 
-def _copy_new_entries(client: AdminClient, archive: Archive) -> None:
+def _check_cluster_is_not_fenced(client: AdminClient) -> None:
+    """A fenced cluster's last entries are not in its successor's log, which could not extend the backup."""
+    if (repository := client.get_status().repository) and repository.state == "fenced":
+        raise InputError(
+            f"this cluster is fenced: {repository.detail}; the backup is kept, so extend it from the cluster "
+            "that has the repository, or choose another directory"
+        )
+
+
+def _copy_new_entries(client: AdminClient, archive: Archive, is_new: bool = False) -> None:
     head_index = client.get_head_index()
+    if not is_new:  # after the read of `head_index`, so that no entry up to it follows the fence
+        _check_cluster_is_not_fenced(client)
     if archive.head_index > 0:
         pages = client.iterate_entry_pages(archive.head_index, min(archive.head_index, head_index))
         if [hash_entry(entry) for page in pages for entry in page] != [archive.head_hash]:
@@ -202,7 +213,7 @@ def create_backup(client: AdminClient, backup_directory: Path) -> BackupReport:
                 (backup_directory / VERIFICATION_FILE).touch(0o600)
             with contextlib.closing(Archive(archive_path)) as archive:
                 previous_index = 0 if is_new else archive.head_index
-                _copy_new_entries(client, archive)
+                _copy_new_entries(client, archive, is_new)
                 record, keys = read_cluster_record(archive), archive.state.keys
                 if private_key and record and not is_logged_key(archive, private_key):
                     check_key_digest(private_key, record, backup_directory)

@@ -11,6 +11,10 @@ class UnreachableRepositoryError(RepositoryError):
     """The store failed, or does not hold the repository. A write may still have succeeded."""
 
 
+class ReplacedRepositoryError(UnreachableRepositoryError):
+    """The store holds another repository."""
+
+
 class DamagedRepositoryError(RepositoryError):
     """An object is missing, or fails its verification."""
 

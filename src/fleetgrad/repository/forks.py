@@ -5,6 +5,8 @@ from a repository names every fork whose cluster has reached that repository sin
 and is not encrypted, because a fork may have replaced the server key that opens the repository.
 """
 
+import zlib
+
 import msgspec
 
 from fleetgrad.coordinator.entries import Fork
@@ -21,12 +23,18 @@ class ForkRecord(msgspec.Struct, frozen=True):
     repository: str
     """The URL to which the fork uploads."""
     replaces_server_key: bool
+    checksum: int | None = None
+    """Release 0.8.0 wrote none."""
+
+    def compute_checksum(self) -> int:
+        return zlib.crc32(msgspec.json.encode((self.version, self.repository, self.replaces_server_key)))
 
 
 def write_fork_record(store: Store, fork: Fork, new_url: str) -> None:
     """`store` is that of `fork.url`. The call can be repeated."""
     check_repository_id(store, fork.repository_id)
     record = ForkRecord(fork.version, new_url, fork.replaces_server_key)
+    record = msgspec.structs.replace(record, checksum=record.compute_checksum())
     store.create_object(f"{_FORK_PREFIX}/{fork.version}", msgspec.json.encode(record))
 
 
@@ -36,6 +44,8 @@ def _read_fork_record(store: Store, name: str) -> ForkRecord:
         record = msgspec.json.decode(store.read_object(key) or b"", type=ForkRecord)
         if record.version != int(name):
             raise ValueError(f"it has version={record.version}")
+        if record.checksum not in (None, record.compute_checksum()):
+            raise ValueError("it fails its checksum")
     except ValueError as error:
         raise DamagedRepositoryError(store.url, key, f"is damaged: {error}") from error
     return record

@@ -14,7 +14,12 @@ from fleetgrad.coordinator.entries import ChainError, RepositoryLink, decode_ent
 from fleetgrad.errors import InputError
 from fleetgrad.protocol.envelope import derive_public_key
 from fleetgrad.repository import keys
-from fleetgrad.repository.errors import DamagedRepositoryError, UnreachableRepositoryError, UsedStoreError
+from fleetgrad.repository.errors import (
+    DamagedRepositoryError,
+    ReplacedRepositoryError,
+    UnreachableRepositoryError,
+    UsedStoreError,
+)
 from fleetgrad.repository.objects import (
     DESCRIPTOR_KEY,
     FORMAT_VERSION,
@@ -65,7 +70,7 @@ def _read_descriptor(store: Store) -> Descriptor:
 def check_repository_id(store: Store, expected_id: str) -> None:
     """An absent mount, an emptied bucket and another repository are all unreachable, and never empty."""
     if (repository_id := _read_descriptor(store).repository_id) != expected_id:
-        raise UnreachableRepositoryError(
+        raise ReplacedRepositoryError(
             f"repository={store.url} has repository_id={repository_id}, expected {expected_id}"
         )
 
@@ -229,7 +234,17 @@ class Repository:
                     return is_reached(self.read_object(next_sequence))
             return True
 
-        return self.read_object(bisect.bisect_left(sequences, 1, key=is_reached_at))
+        sequence = bisect.bisect_left(sequences, 1, key=is_reached_at)
+        try:
+            return self.read_object(sequence)
+        except DamagedRepositoryError:  # it is not the result if a later object has the entry at `index`
+            for next_sequence in range(sequence + 1, head.sequence + 1)[:_MAX_DAMAGED_COUNT]:
+                with contextlib.suppress(DamagedRepositoryError):
+                    candidate = self.read_object(next_sequence)
+                    if candidate.entries and candidate.first_index <= index and is_reached(candidate):
+                        return candidate
+                    break
+            raise
 
     def read_entries(self, first_index: int, last_index: int, last_hash: bytes) -> list[bytes] | None:
         """Return the entries of the chain that ends with `last_hash`, or None if the log skips any."""

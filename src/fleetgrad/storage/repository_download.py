@@ -2,6 +2,7 @@
 
 import contextlib
 import logging
+from collections import deque
 from collections.abc import Iterable, Iterator
 
 from fleetgrad.errors import InputError
@@ -68,6 +69,20 @@ def _extend_archive(repository: Repository, archive: Archive, head: LogObject) -
             )
         archive.append_entries(previous.entries[index + 1 - previous.first_index :])
     _append_objects(repository, archive, repository.iterate_objects(previous, head.sequence))
+
+
+def verify_log_prefix(repository: Repository, last_index: int) -> None:
+    """Read what `download_log` needs to fill an empty archive through `last_index`."""
+    head, previous = repository.read_head(), None
+    for index in filter(head.head_index.__ge__, list_indexes(repository, SNAPSHOT_PREFIX)):
+        with contextlib.suppress(DamagedRepositoryError):
+            deque(iterate_parts(repository, index), maxlen=0)
+            previous = repository.find_object(index=index, head=head)
+            break
+    last = repository.find_object(index=min(last_index, head.head_index), head=head)
+    for log_object in repository.iterate_objects(previous, last.sequence):
+        if log_object.is_skip:
+            raise _create_skip_error(repository, log_object)
 
 
 @contextlib.contextmanager

@@ -1,6 +1,7 @@
 """`backup restore PATH`: later changes are kept or named, and no version is reused."""
 
 import contextlib
+import json
 import re
 import shutil
 import time
@@ -251,3 +252,62 @@ def test_takeover_after_a_failed_fork_has_no_recovery_key(cluster, monkeypatch):
         cluster.restore_backup(backup_directory, "--fork", directory=directory)
     cluster.take_over(directory=directory)
     assert not list(directory.rglob("recovery.key"))
+
+
+def test_fenced_cluster_extends_only_a_new_backup(cluster):
+    """fenced-1."""
+    backup_directory, client = cluster.create_backup(), AdminClient(cluster.operators[0])
+    cluster.append_body(Fenced("a takeover"))
+    with contextlib.closing(Archive(backup_directory / backup.ARCHIVE_FILE)) as archive:
+        expected_hash = archive.head_hash
+        with pytest.raises(InputError, match="is fenced: a takeover"):
+            backup._copy_new_entries(client, archive)
+        assert archive.head_hash == expected_hash
+        backup._copy_new_entries(client, archive, is_new=True)
+        assert archive.head_hash == cluster.archive.head_hash
+
+
+def test_fork_of_a_fenced_log_does_not_date_the_loss_by_its_last_entry(cluster):
+    """fenced-1."""
+    cluster.append_body(Fenced("a takeover"))
+    lose_repository(cluster)
+    report = cluster.restore_backup(cluster.create_backup(), "--fork")
+    assert f"unknown time before {report['backup_time']}" in report["warning"]
+    assert "every change after" not in report["warning"]
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_takeover_from_a_backup_names_an_earlier_damaged_object(cluster, is_damaged):
+    """prefix-1."""
+    cluster.run_command("agents", "revoke", "a")
+    path = max(read_files(Path(cluster.repository_url, "log")))
+    cluster.run_command("agents", "quarantine", "b")
+    backup_directory = cluster.create_backup()
+    if is_damaged:
+        path.write_bytes(path.read_bytes()[:-1])
+        with pytest.raises(RepositoryError, match="takeover from a backup"):
+            cluster.take_over()
+    warning = cluster.restore_backup(backup_directory, "--take-over")["warning"]
+    assert (path.name in warning, "repository init" in warning) == (is_damaged, is_damaged)
+    assert cluster.read_state()[0]["a"].is_revoked
+
+
+def test_verification_names_a_fork_record_with_a_changed_url(cluster):
+    """fork-record-2."""
+    backup_directory, arguments = (
+        cluster.create_backup(),
+        (cluster.repository_url, cluster.root / "recovery.key"),
+    )
+    object_path = max(read_files(Path(cluster.repository_url, "log")))
+    object_path.rename(cluster.root / "object")
+    fork = cluster.restore_backup(backup_directory, "--fork")
+    (cluster.root / "object").rename(object_path)
+    path = Path(cluster.repository_url, key := f"forks/{fork['version']}")
+    verify_repository(*arguments)
+    record = json.loads(path.read_text())
+    path.write_text(json.dumps(record | {"repository": "/other"}))
+    with pytest.raises(RepositoryError, match=key):
+        verify_repository(*arguments)
+    del record["checksum"]  # as in release 0.8.0
+    path.write_text(json.dumps(record))
+    verify_repository(*arguments)

@@ -94,6 +94,12 @@ def test_fork_without_the_last_object_starts_from_the_snapshot_despite_earlier_d
     assert cluster.read_state() == expected
 
 
+def test_takeover_from_a_backup_ignores_damage_that_a_snapshot_covers(cluster):
+    """prefix-1."""
+    sorted(path for path in Path(cluster.repository_url, "log").rglob("*") if path.is_file())[2].unlink()
+    assert "repository init" not in cluster.restore_backup(cluster.create_backup(), "--take-over")["warning"]
+
+
 def has_whole_history(url, key_directory):
     arguments = ["verify", url, "--recovery-key", str(key_directory / "recovery.key"), "--json"]
     result = CliRunner().invoke(application, arguments, catch_exceptions=False)

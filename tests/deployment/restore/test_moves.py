@@ -383,3 +383,30 @@ def test_verification_names_a_damaged_copy(cluster, key):
     Path(old_url, key).write_bytes(b"damaged")
     with pytest.raises(RepositoryError, match=f"object {key} of .* is damaged"):
         cluster.verify_repository(old_url)
+
+
+def recreate_repository(cluster):
+    """Return a backup from before the loss of the repository."""
+    backup_directory = cluster.create_backup()
+    shutil.rmtree(cluster.repository_url)
+    cluster.move_repository(Path(cluster.repository_url), "--abandon-current")
+    cluster.enrol_device("b")
+    return backup_directory
+
+
+@pytest.mark.parametrize("option", ["--take-over", "--fork"])
+def test_older_backup_leads_to_the_repository_that_was_created_again(cluster, option):
+    """recreated-1."""
+    backup_directory = recreate_repository(cluster)
+    with pytest.raises(InputError, match=r"has later changes; restore from that URL$"):
+        cluster.restore_backup(backup_directory, option, "--recovery-key", cluster.root / "recovery.key")
+    cluster.take_over()
+    assert sorted(cluster.read_state()[0]) == ["a", "b"]
+
+
+def test_older_backup_without_the_recovery_key_names_the_url_before_a_fork(cluster):
+    """recreated-1."""
+    backup_directory = recreate_repository(cluster)
+    with pytest.raises(RepositoryError, match=r"restore from that URL with its recovery key.*--fork"):
+        cluster.restore_backup(backup_directory, "--take-over")
+    assert "restore from that URL" in cluster.restore_backup(backup_directory, "--fork")["warning"]

@@ -67,6 +67,13 @@ class RestoreKeys:
         self._private_keys.append(secrets.server_private_key)
         return repository
 
+    def open_url(self, url: str) -> Repository | None:
+        """Return whichever repository is at `url`, or None unless the recovery key opens it."""
+        with contextlib.suppress(InputError):
+            if self._recovery_key:
+                return open_repository(open_store(url), self._recovery_key)
+        return None
+
     def list_keys(self, state: State | None) -> list[bytes]:
         """Return every key that may wrap the data key of one of the log's repositories."""
         private_key = self.find_current_key(state) if state else None

@@ -9,13 +9,13 @@ from fleetgrad.deployment.restore.earlier_forks import read_earlier_forks
 from fleetgrad.deployment.restore.request import RestoreRequest
 from fleetgrad.deployment.restore.server_keys import RestoreKeys
 from fleetgrad.errors import InputError
-from fleetgrad.repository.errors import DamagedRepositoryError, RepositoryError
+from fleetgrad.repository.errors import DamagedRepositoryError, ReplacedRepositoryError, RepositoryError
 from fleetgrad.repository.forks import ForkRecord, read_fork_records
 from fleetgrad.repository.log import Repository, check_repository_id
 from fleetgrad.repository.objects import Deployment, LogObject
 from fleetgrad.repository.stores import open_store
 from fleetgrad.storage.archive import Archive
-from fleetgrad.storage.repository_download import download_log
+from fleetgrad.storage.repository_download import download_log, verify_log_prefix
 from fleetgrad.storage.repository_history import attach_history, list_repository_links
 from fleetgrad.storage.repository_move import Closure, find_required_closure
 
@@ -54,6 +54,9 @@ class SourceLog:
         self._closed_ids: set[str] = set()
         self.omission = ""
         """Why later changes could not be read."""
+        self.prefix_error = ""
+        """Why `repository` alone cannot supply the entries that a takeover has from another source."""
+        self._prefix_index = 0
         self.deployment: Deployment | None = None
         """That of the last repository that could be read."""
         self.forks: list[ForkRecord] = []
@@ -63,6 +66,7 @@ class SourceLog:
 
     def _download_repository(self, repository: Repository) -> LogObject:
         archive = self._archive
+        self._prefix_index = archive.head_index
         self._repositories[repository.repository_id] = repository
         if repository.has_successor():  # before the log is read, because a running cluster may close it
             self._closed_ids.add(repository.repository_id)
@@ -140,6 +144,25 @@ class SourceLog:
                             "restore from that URL"
                         )
 
+    def _refuse_recreated_repository(self, error: ReplacedRepositoryError) -> None:
+        """`repository init` at the URL of a lost repository leaves no link from the log to the new one."""
+        if not (link := self._archive.state.repository):
+            return
+        with contextlib.suppress(RepositoryError):
+            if (repository := self._keys.open_url(link.url)) is None:
+                error.args = (
+                    f"{error}; if `repository init` created it again, it has the later changes, so restore "
+                    "from that URL with its recovery key",
+                )
+            elif (
+                repository.repository_id != link.repository_id
+                and repository.find_intact_head().head_index > self._archive.head_index
+            ):
+                raise InputError(
+                    f"{error}, because the cluster created it again, and it has later changes; restore from "
+                    "that URL"
+                )
+
     def download_entries(self, request: RestoreRequest, first_repository: Repository | None = None) -> None:
         """Refuse a `request.kind` that does not fit what could be read.
 
@@ -155,6 +178,14 @@ class SourceLog:
             is_damaged = isinstance(error, DamagedRepositoryError)
             if isinstance(error, DamagedRepositoryError) and not is_rehearsed_backup:
                 self._refuse_moved_log(error)
+            if (
+                isinstance(error, ReplacedRepositoryError)
+                and self._archive.head_index
+                and not is_rehearsed_backup
+            ):
+                self._refuse_recreated_repository(error)
+            if is_damaged and first_repository and request.kind is RestoreKind.TAKEOVER:
+                error.args = (f"{error}; a takeover from a backup that is later than it keeps every change",)
             if not self._accepts_omission and (self._archive.head_index or is_damaged):
                 condition = "Only if those are lost" if is_unfilled else "If that is permanent"
                 error.args = (f"{error}. {condition}, --fork continues without the later changes",)
@@ -167,6 +198,11 @@ class SourceLog:
                 with contextlib.suppress(RepositoryError):
                     check_repository_id(store := open_store(link.url), link.repository_id)
                     self.forks += read_fork_records(store)
+        if request.kind is RestoreKind.TAKEOVER and self._prefix_index:
+            try:
+                verify_log_prefix(self.repository, self._prefix_index)
+            except RepositoryError as error:  # a refusal would leave only a fork, which fences nothing
+                self.prefix_error = str(error)
         if request.kind is not RestoreKind.TEST:
             link = self._archive.state.repository
             skipped_ids = {*self._repositories, *([link.repository_id] if link else [])}

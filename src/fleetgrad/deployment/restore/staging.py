@@ -133,6 +133,11 @@ class StagedRestore:
         self.warnings = ["no device acts on the policy until `fleetgrad rollout set`"]
         if request.kind is RestoreKind.COPY and (write_error := source.check_fork_is_needed()):
             self.warnings.append(f"the old cluster is not fenced, because a write failed: {write_error}")
+        if source.prefix_error:
+            self.warnings.append(
+                f"the repository alone cannot restore the new cluster, because {source.prefix_error}; run "
+                "`fleetgrad repository init NEW_URL` once it is up, and keep this restore's source until then"
+            )
         self._request = request
         self._archive = archive
         self._source = source
@@ -193,8 +198,15 @@ class StagedRestore:
         else:
             self._start_new_log()
         if self._source.omission:
+            backup_time = self.create_report().backup_time
+            missing_changes = f"every change after {backup_time}"
+            if fence_reason := self._last_state.fence_reason:
+                missing_changes = (
+                    f"this log is that of a fenced cluster ({fence_reason}), which another replaced at an "
+                    f"unknown time before {backup_time}, and every change of that other cluster"
+                )
             self.warnings.append(
-                f"every change after {self.create_report().backup_time} is missing, because "
+                f"{missing_changes} is missing, because "
                 f"{self._source.omission}; repeat later revocations, enrolments, key rotations, quarantines, "
                 "exclusions, rollbacks, pauses, settings, job updates and replacements of the server key"
             )
