@@ -62,12 +62,17 @@ def iterate_parts(repository: Repository, index: int) -> Iterator[bytes]:
     return map(repository.read_blob, list_part_keys(repository, SNAPSHOT_PREFIX, index))
 
 
+def read_copied_entries(repository: Repository, last_index: int) -> list[bytes]:
+    """Return the entries of the partition that ends at `last_index`. The caller checks their chain."""
+    data = b"".join(map(repository.read_blob, list_part_keys(repository, HISTORY_PREFIX, last_index)))
+    return msgspec.msgpack.decode(data, type=list[bytes])
+
+
 def find_copied_entries(repository: Repository, last_index: int, last_hash: bytes) -> list[bytes] | None:
     key = format_index_key(HISTORY_PREFIX, last_index)
     if not repository.store.has_object(key):
         return None
-    data = b"".join(map(repository.read_blob, list_part_keys(repository, HISTORY_PREFIX, last_index)))
-    repository.check_entries(key, entries := msgspec.msgpack.decode(data, type=list[bytes]), last_hash)
+    repository.check_entries(key, entries := read_copied_entries(repository, last_index), last_hash)
     return entries
 
 

@@ -3,13 +3,22 @@
 import contextlib
 import logging
 from collections import deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
+from fleetgrad.coordinator.entries import decode_entry, hash_entry
 from fleetgrad.errors import InputError
 from fleetgrad.repository.errors import DamagedRepositoryError, RepositoryError
 from fleetgrad.repository.log import Repository
 from fleetgrad.repository.objects import LogObject
-from fleetgrad.repository.snapshots import SNAPSHOT_PREFIX, format_index_key, iterate_parts, list_indexes
+from fleetgrad.repository.snapshots import (
+    COMPLETED_SKIP_PREFIX,
+    HISTORY_PREFIX,
+    SNAPSHOT_PREFIX,
+    format_index_key,
+    iterate_parts,
+    list_indexes,
+    read_copied_entries,
+)
 from fleetgrad.storage.agent_bulk_load import load_agents
 from fleetgrad.storage.archive import Archive
 from fleetgrad.storage.snapshot_parts import load_snapshot
@@ -39,16 +48,60 @@ def _load_latest_snapshot(repository: Repository, archive: Archive, head: LogObj
     return 0
 
 
+def _iterate_skipped_entries(repository: Repository, skip: LogObject, index: int) -> Iterator[list[bytes]]:
+    """Yield the copied entries after `index`, through the end of `skip`."""
+    if max(list_indexes(repository, COMPLETED_SKIP_PREFIX), default=0) < skip.head_index:
+        raise _create_skip_error(repository, skip)
+    last_hash = None
+    for last_index in reversed(list_indexes(repository, HISTORY_PREFIX)):
+        if index < last_index <= skip.head_index:
+            entries = read_copied_entries(repository, last_index)
+            if len(entries) < last_index - index:
+                break
+            yield entries[index - last_index :]
+            index, last_hash = last_index, hash_entry(entries[-1])
+    if last_hash != skip.head_hash:
+        raise _create_skip_error(repository, skip)
+
+
+def _iterate_segments(
+    repository: Repository, log_objects: Iterable[LogObject], index: int
+) -> Iterator[Sequence[bytes]]:
+    """Yield the entries of `log_objects`, which follow the entry at `index`."""
+    for log_object in log_objects:
+        if log_object.is_skip:
+            yield from _iterate_skipped_entries(repository, log_object, index)
+        else:
+            yield log_object.entries
+        index = log_object.head_index
+
+
+def _find_start_object(repository: Repository, index: int, head: LogObject) -> tuple[LogObject, bytes]:
+    """Return the object from which the log continues after `index`, and the hash of that entry.
+
+    A damaged object that ends at `index` is not needed, because the next entry has its hash.
+    """
+    try:
+        start = repository.find_object(index=index, head=head)
+    except DamagedRepositoryError:
+        if index < head.head_index:
+            start = repository.find_object(index=index + 1, head=head)
+            if start.entries and start.first_index == index + 1:
+                return start, decode_entry(start.entries[0]).parent_hash
+        raise
+    if (stored_hash := start.find_entry_hash(index)) is None:
+        raise _create_skip_error(repository, start)
+    return start, stored_hash
+
+
 def _append_objects(repository: Repository, archive: Archive, log_objects: Iterable[LogObject]) -> None:
     """If an object cannot be read, `archive` still gets those before it."""
     entries, byte_count = list[bytes](), 0
     max_bytes = _UNSYNCED_TRANSACTION_BYTES if archive.defers_agents else _TRANSACTION_BYTES
     try:
-        for log_object in log_objects:
-            if log_object.is_skip:
-                raise _create_skip_error(repository, log_object)
-            entries += log_object.entries
-            byte_count += sum(map(len, log_object.entries))
+        for segment in _iterate_segments(repository, log_objects, archive.head_index):
+            entries += segment
+            byte_count += sum(map(len, segment))
             if byte_count >= max_bytes:
                 batch, entries, byte_count = entries, [], 0
                 archive.append_entries(batch)
@@ -59,9 +112,7 @@ def _append_objects(repository: Repository, archive: Archive, log_objects: Itera
 def _extend_archive(repository: Repository, archive: Archive, head: LogObject) -> None:
     previous = None
     if index := min(archive.head_index, head.head_index):
-        previous = repository.find_object(index=index, head=head)
-        if (stored_hash := previous.find_entry_hash(index)) is None:
-            raise _create_skip_error(repository, previous)
+        previous, stored_hash = _find_start_object(repository, index, head)
         if archive.find_hash(index) not in (stored_hash, None):
             raise InputError(
                 f"repository={repository.url} has another entry at {index=} than the backup, whose cluster "
@@ -77,12 +128,11 @@ def verify_log_prefix(repository: Repository, last_index: int) -> None:
     for index in filter(head.head_index.__ge__, list_indexes(repository, SNAPSHOT_PREFIX)):
         with contextlib.suppress(DamagedRepositoryError):
             deque(iterate_parts(repository, index), maxlen=0)
-            previous = repository.find_object(index=index, head=head)
+            previous, _ = _find_start_object(repository, index, head)
             break
-    last = repository.find_object(index=min(last_index, head.head_index), head=head)
-    for log_object in repository.iterate_objects(previous, last.sequence):
-        if log_object.is_skip:
-            raise _create_skip_error(repository, log_object)
+    last, _ = _find_start_object(repository, min(last_index, head.head_index), head)
+    log_objects = repository.iterate_objects(previous, last.sequence)
+    deque(_iterate_segments(repository, log_objects, previous.head_index if previous else 0), maxlen=0)
 
 
 @contextlib.contextmanager

@@ -410,3 +410,41 @@ def test_older_backup_without_the_recovery_key_names_the_url_before_a_fork(clust
     with pytest.raises(RepositoryError, match=r"restore from that URL with its recovery key.*--fork"):
         cluster.restore_backup(backup_directory, "--take-over")
     assert "restore from that URL" in cluster.restore_backup(backup_directory, "--fork")["warning"]
+
+
+def move_pruned_cluster(cluster):
+    """Delete the old repository once the new one has the whole history."""
+    old_url = cluster.repository_url
+    cluster.commit_rounds(60)
+    assert cluster.prune_archive()
+    cluster.move_repository("new")
+    cluster.copy_history()
+    url = cluster.root / "new"
+    assert cluster.verify_repository(url)["has_whole_history"]
+    shutil.rmtree(old_url)
+    cluster.enrol_device("b")
+    cluster.repository_url = str(url)
+    return url
+
+
+@pytest.mark.parametrize("pattern", ["snapshots/*", "log/*/*/*01"])
+def test_moved_repository_is_restored_without_its_snapshot_or_its_skip(cluster, pattern):
+    """snapshot-1."""
+    [path] = move_pruned_cluster(cluster).glob(pattern)
+    expected_state, state = cluster.read_state(), cluster.archive.state
+    path.write_bytes(path.read_bytes()[:-1])
+    for _ in range(2):
+        cluster.take_over()
+        assert cluster.read_state() == expected_state
+        assert cluster.archive.find_hash(state.head_index) == state.head_hash
+
+
+def test_only_a_fork_restores_a_copied_history_with_a_missing_partition(cluster):
+    """snapshot-1."""
+    url = move_pruned_cluster(cluster)
+    shutil.rmtree(url / "snapshots")
+    sorted((url / "history").iterdir())[1].unlink()
+    with pytest.raises(RepositoryError, match="skips to"):
+        cluster.take_over()
+    assert "is missing, because" in cluster.restore_repository("--fork")["warning"]
+    assert sorted(cluster.read_state()[0]) == ["a"]
