@@ -22,9 +22,10 @@ EXPIRED = 8
 REPEATED_ROLLBACK_VERSIONS = 2880
 DEFAULT_LEASE_SECONDS = 96 * 3600
 MIN_RAMP_STEP_COUNT, MAX_RAMP_STEP_COUNT, RAMP_STEP_SECONDS = 20, 200, 60
-NEUTRAL_KINDS = {"job_part", "firmware", "repository", "fenced", "keys"}
+NEUTRAL_KINDS = {"job_part", "repository", "fenced", "keys"}
 """No promise of the audit depends on these entries, except on the replacement of a key or token."""
 RESTORE_REASON, RESTORE_VERSION_GAP, MIN_RESTORED_VERSION = "restore from backup", 2**26, 2**42
+MIN_ROLLOUT_RELEASE = 0x000500
 MANIFEST_RECORD = struct.Struct("<IIQ8sB")
 
 
@@ -65,6 +66,7 @@ class State(NamedTuple):
     log_format: int = 1
     revoked_names: frozenset = frozenset()
     quarantined_names: frozenset = frozenset()
+    firmware_releases: dict = {}  # noqa: RUF012
     roles: dict = {ADMINISTRATOR: ADMINISTRATOR}  # noqa: RUF012
     labels: dict = {}  # noqa: RUF012
     replica_phases: dict = {}  # noqa: RUF012
@@ -233,6 +235,9 @@ class Log(Findings):
                 self.replay_ramp_step(ramp_id, step_index)
             case "membership", [{"records": records}, *_]:
                 self.replay_membership({record["address"]["name"]: record["phase"] for record in records})
+            case "firmware", [agent_indexes, releases, *_]:
+                releases = dict(zip(map(self.names.__getitem__, agent_indexes), releases, strict=True))
+                self.update_state(firmware_releases=self.state.firmware_releases | releases)
             case "format_upgrade", [log_format]:
                 self.update_state(log_format=log_format)
             case "promotion", [policy, step, *rest]:

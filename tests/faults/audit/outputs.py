@@ -1,30 +1,53 @@
 """Checks what commands print against the log's states, and against what the devices did."""
 
 import bisect
+import math
 
+from tests.faults.audit.log import MIN_ROLLOUT_RELEASE
 from tests.faults.audit.permissions import is_permitted
 
 ONLINE_SECONDS = 600
 """In fleet time, by "Waiting for a stop" in docs/rollout.md."""
 
 
-def describe_rollout(state):
+def find_acting_count(command, state, activity):
+    """Return the possible `acting_count` that is nearest to the command's.
+
+    It includes firmware 0.4.0, which ignores the rollout. Such a device may count from its first fetch,
+    and must count once the log records its release.
+    """
+    names = {name for name in state.labels if is_permitted(state, name)}
+    fetched_names = {
+        name for name, time in activity.unreported_fetch_times.items() if time < command.end_time
+    }
+    logged_names = {
+        name for name in fetched_names if state.firmware_releases.get(name, math.inf) < MIN_ROLLOUT_RELEASE
+    }
+    stated_count = command.output.get("acting_count", 0)
+    return min(max(stated_count, len(names | logged_names)), len(names | fetched_names))
+
+
+def describe_rollout(command, state, activity):
     policy = state.stable_policy
     return {
         "device_count": len(state.labels.keys() - state.revoked_names),
-        "acting_count": sum(is_permitted(state, name) for name in state.labels),
+        "acting_count": find_acting_count(command, state, activity),
         "lease_hours": state.lease_seconds / 3600,
         "stable_policy": policy and (policy.version, policy.canary_fraction),
     }
 
 
-def get_output_pair(command, state):
+def get_output_pair(command, state, activity):
     """Return the checked part of the command's output, and what that is in `state`."""
     output, names = command.output, command.select_names(state)
     revoked_count, quarantined_count = len(names & state.revoked_names), len(names & state.quarantined_names)
     match command.words:
         case "rollout", "show" | "set":
-            expected = {key: value for key, value in describe_rollout(state).items() if key in output}
+            expected = {
+                key: value
+                for key, value in describe_rollout(command, state, activity).items()
+                if key in output
+            }
             if policy := output.get("stable_policy"):
                 output = output | {"stable_policy": (policy["version"], policy["canary_fraction"])}
         case "rollout", "devices" if not command.get_option("--unstopped"):
@@ -78,7 +101,7 @@ def get_output_pair(command, state):
     return {key: output[key] for key in expected}, expected
 
 
-def check_output(log, command, states):
+def check_output(log, command, states, activity):
     if command.words == ("versions", "list"):
         for row in command.output:
             expected_digest = log.policy_digests.get(
@@ -92,7 +115,7 @@ def check_output(log, command, states):
         log.check_promise(
             "change_confirmed", is_complete or command.output.get("replaced_by"), *command.details
         )
-    elif pairs := list(filter(None, (get_output_pair(command, state) for state in states))):
+    elif pairs := list(filter(None, (get_output_pair(command, state, activity) for state in states))):
         is_possible = any(actual == expected for actual, expected in pairs)
         log.check_promise("output_correct", is_possible, *command.details, *pairs[-1])
 
@@ -179,7 +202,7 @@ def check_outputs(log, commands, activity):
             and log.covers_period(command.start_time, command.end_time)
         ):
             states = log.list_states(command.start_time, command.end_time)
-            check_output(log, command, states)
+            check_output(log, command, states, activity)
             if command.words[0] == "rollout":
                 check_stop_counts(log, command, states, activity)
             if command.words == ("rollout", "set") and command.get_option("--wait"):

@@ -80,11 +80,13 @@ class Activity(NamedTuple):
     """The (name, start time, end time) of each period in which a device acted."""
     exchanges: dict
     """By name: the times of each served request and of its reply."""
+    unreported_fetch_times: dict
+    """By name: a hostile client's first fetch. It has no report, like one of firmware 0.4.0."""
 
 
 def check_permissions(log, events):
     requests, leases, start_times, periods = {}, defaultdict(Lease), {}, []
-    follows_key, exchanges = {}, defaultdict(list)
+    follows_key, exchanges, unreported_fetch_times = {}, defaultdict(list), {}
 
     has_actions = any(event[0] == "action" for event in events)
 
@@ -100,6 +102,8 @@ def check_permissions(log, events):
         if kind == "request":
             counter, seen_version, target_version, _, _, lacks_stable_support, *_ = *fields, None
             requests[name, counter] = time, seen_version, target_version, lacks_stable_support
+            if name.startswith(HOSTILE_PREFIX) and target_version is not None:
+                unreported_fetch_times.setdefault(name, time)
             if name in start_times:
                 log.check_promise("permission_leased", time < lease.expiry_time + POLL_SECONDS, name, time)
             if name.startswith((DEVICE_PREFIX, HOSTILE_PREFIX)):
@@ -143,7 +147,7 @@ def check_permissions(log, events):
     check_key_following(log, follows_key)
     for name in list(start_times):
         end_period(name, math.inf)
-    return Activity(periods, exchanges)
+    return Activity(periods, exchanges, unreported_fetch_times)
 
 
 def add_refusal(log, lease, states, name, time, reason, is_stop):

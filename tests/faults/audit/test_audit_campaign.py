@@ -15,6 +15,7 @@ from fleetgrad.coordinator.entries import Rollout, Step
 from fleetgrad.coordinator.ramps import advance_ramp, apply_command
 from fleetgrad.coordinator.rollout import find_current_share
 from fleetgrad.protocol.messages import DeviceSettings, OutcomeCode
+from fleetgrad.simulation.history.events import RequestSent
 from tests.faults.audit.checker import audit_epochs
 from tests.faults.audit.convergence import list_unconverged_devices
 from tests.faults.audit.shares import ShareCommand, Shares
@@ -227,6 +228,28 @@ def test_output_of_a_command(record, command, output, wrong_output):
     assert record.list_violations() == []
     record.add_command(12, command, output=wrong_output)
     assert record.list_violations() == ["output_correct"]
+
+
+@pytest.mark.parametrize(
+    ("name", "fetch_time", "is_logged", "expected_counts"),
+    [
+        ("hostile-1", 6, False, [0, 1]),
+        ("hostile-1", 6, True, [1]),
+        ("hostile-1", 30, False, [0]),
+        ("north-1", 6, True, [0]),
+    ],
+)
+@pytest.mark.parametrize("acting_count", [0, 1, 2])
+def test_acting_count_includes_only_clients_that_fetch_without_a_report(
+    record, name, fetch_time, is_logged, expected_counts, acting_count
+):
+    record.set_share(5, 0)
+    record.events.append(RequestSent(fetch_time, name, 1, 0, 0, None, ()))
+    if is_logged:
+        record.add_entry(7, entries.FirmwareRecord([2 if name == "hostile-1" else 3], [0x0004FF]))
+    record.add_round(8)
+    record.add_command(10, "rollout show", output={"acting_count": acting_count})
+    assert record.list_violations() == ([] if acting_count in expected_counts else ["output_correct"])
 
 
 @pytest.mark.parametrize(
