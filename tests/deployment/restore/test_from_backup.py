@@ -311,3 +311,16 @@ def test_verification_names_a_fork_record_with_a_changed_url(cluster):
     del record["checksum"]  # as in release 0.8.0
     path.write_text(json.dumps(record))
     verify_repository(*arguments)
+
+
+@pytest.mark.xfail(reason="fenced-2", raises=AssertionError, strict=True)
+def test_replaced_cluster_extends_no_backup_before_it_finds_the_fence(cluster):
+    backup_directory, original_directory = cluster.create_backup(), cluster.directory
+    cluster.take_over()
+    cluster.open_cluster(original_directory)
+    cluster.commit_version()
+    with contextlib.closing(Archive(backup_directory / backup.ARCHIVE_FILE)) as archive:
+        expected_hash = archive.head_hash
+        with contextlib.suppress(InputError):
+            backup._copy_new_entries(AdminClient(cluster.operators[0]), archive)
+        assert archive.head_hash == expected_hash
