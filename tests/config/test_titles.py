@@ -234,5 +234,32 @@ def test_meter_with_only_unreadable_numbers_is_not_a_footer(tmp_path):
 @pytest.mark.parametrize("template", ["All hours are hour ending\n{}", "{}\nTimes are Hour-Ending"])
 def test_events_with_a_start_beside_a_text_with_hour_ending_are_refused(tmp_path, template):
     """preamble-8."""
-    with pytest.raises(InputError, match="hour_ending"):
+    with pytest.raises(InputError, match="set `columns`"):
         InputFiles(tmp_path).read_event_hours(template.format(EVENTS))
+
+
+@pytest.mark.parametrize("title", ["All hours are hour ending", "Hours ending", "Times are interval ending"])
+def test_only_starts_beside_a_text_with_hour_ending_need_their_role(tmp_path, title):
+    files, text = InputFiles(tmp_path), f"{title}\n{METERS.format('kwh')}"
+    with pytest.raises(InputError, match="set `columns`"):
+        files.read_meters(text)
+    with pytest.raises(InputError, match="set `columns`"):
+        files.read_prices(f"{title}\n{TARIFF.format(0.1, 0.4)}")
+    first_starts = [files.read_meters(text, columns={role: "start"}).starts[0] for role in ("start", "end")]
+    assert first_starts[0] - first_starts[1] == 3600
+
+
+@pytest.mark.parametrize("title", ["Start is hour beginning and End is hour ending", "Not hour ending"])
+def test_title_that_confirms_the_starts_has_no_effect(tmp_path, title):
+    assert_text_has_no_effect(InputFiles(tmp_path), [title], [])
+
+
+@pytest.mark.parametrize("title", ["Prices in yen. Peak from 4 p.m.", "(c) 2026", "Tariff C", "Mill Valley"])
+def test_word_that_only_resembles_a_subunit_has_no_effect(tmp_path, title):
+    text = f"{title}\n{TARIFF.format(12, 45).replace('price', 'Price per kWh')}"
+    assert InputFiles(tmp_path).read_prices(text)[15:17, 0].tolist() == [12, 45]
+
+
+def test_title_with_a_meter_and_its_unit_is_no_header(tmp_path):
+    text = join_meter_tables(["Meter,7000,kWh", "Meter,7001,kWh"], "kwh")
+    assert InputFiles(tmp_path).read_meters(text).energy_kwh.tolist() == [[1, 2]] * 2

@@ -68,3 +68,14 @@ def test_stop_that_lowers_the_peak_below_another_interval_makes_it_unreliable(st
     energies[:, PEAK_INDEX] += 2 * (is_acting & ~(is_stopped & (stop_day == 5)))
     energies[:, PEAK_INDEX + 4 * 24] += 0.03 + 1.85 * is_acting
     assert estimate_peak(history, energies).is_reliable == is_reliable
+
+
+@pytest.mark.parametrize("day_count", [1, 2, 7])
+def test_random_gap_in_the_peak_of_a_short_period_causes_no_bias(day_count):
+    """peak-3."""
+    rng, is_acting = np.random.default_rng(0), np.arange(HOME_COUNT) % 2 == 0
+    energies = rng.normal(1, 0.05, (HOME_COUNT, len(STARTS) - 1))
+    energies[:, -7] += np.where(rng.random(HOME_COUNT) < 0.3, np.nan, 3 - is_acting)
+    effect = estimate_peak(create_history(is_acting), energies, len(STARTS) - 1 - 24 * day_count)
+    assert (effect.control.value, effect.difference.value) == pytest.approx((4, -1), abs=0.01)
+    assert effect.difference.low < -1 < effect.difference.high

@@ -13,4 +13,7 @@ Found by a model tester, who attacked the fix of preamble-6.
 The reader collects later titles and footers as one text, so it cannot tell them apart. No fix of preamble-9 was tried: it is a refusal, which a unit in the header settles.
 Each of the four versions of this rule has been a list of forms, so other titles will escape it.
 
+A second tester found that these fixes refused right files: the title `Meter,7001,kWh` counted as a header, `4 p.m.` as pence, and `End is hour ending` as a contradiction. Those are read again.
+Tariffs and meter files with only a `start` now have the rule on "hour ending" too. Joined tables without a unit in their header are still refused for `Name,Mary Jones (MJ)` or a note that ends `in kW` (preamble-9).
+
 **Test.** Twelve cases in tests/config/test_titles.py failed without the fixes. preamble-9 has an expected failure in tests/known_issues/test_input_files.py.

@@ -11,7 +11,7 @@ Found by a model tester; 0.8.0 has it too. With the flats missing on one day, an
 | **Estimate the deviation from each meter's own mean at that hour, and add the mean of all meters** | Without gaps, it equals the earlier estimate |
 
 A gap in the true peak hides whether the missing meters deviate as much as the others, or in proportion to their size. The interval covers both.
-It covered the effect in 309 of 320 generated pilots, in which 40% of the homes, of a fifth or five times the others' size, lacked a day. The worst of the 32 cases had 7 of 10.
+It covered the effect in 312 of 320 generated pilots, in which 40% of the homes, of a fifth or five times the others' size, lacked a day. The worst of the 32 cases had 9 of 10.
 If the policy acts differently in the missing homes in that very interval, no reading shows it.
 
 **Test.** tests/reports/test_peak_intervals.py; 13 of its 32 cases failed without the fix.

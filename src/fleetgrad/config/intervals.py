@@ -85,6 +85,17 @@ class Intervals:
     """The start is repeated, and the row order does not resolve it."""
 
 
+def refuse_ending_title(table: Table, roles: Roles, file_format: FileFormat) -> None:
+    """Refuse a start column whose times a title or footer describes as ends, unless the format names it."""
+    text = f"{table.title}\n{table.footer}".lower()
+    has_ends = re.search(r"(?<!not )\b(hour|interval|period)s?.?ending", text) and "beginning" not in text
+    if has_ends and "start" not in file_format.columns:
+        raise InputError(
+            f"{table.path}: a title or footer says that each time ends its interval, but {roles['start']} "
+            "would be read as its start; set `columns` to give that column the role `start` or `end`"
+        )
+
+
 class TimeColumns:
     """Reads the roles start, end, date and end_date. With `may_repeat`, dates are optional."""
 
@@ -94,6 +105,8 @@ class TimeColumns:
         self._table, self._roles, self._format = table, dict(roles), file_format
         self._time_zone = load_time_zone(file_format.time_zone or time_zone)
         self._outside_zones = find_outside_zones(table.title, table.footer)
+        if "end" not in roles:
+            refuse_ending_title(table, roles, file_format)
         self.column = roles.get("start") or roles["end"]
         """The column that identifies a row's time in messages."""
         self._texts = {role: table.columns[name] for role, name in roles.items() if name in table.columns}

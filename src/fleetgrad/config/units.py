@@ -54,6 +54,10 @@ _SCALE = rf"x?{_FACTOR}|[kmx]|kilo|milli|mega|(ten|hundred|thousand|million)(th)
 _STATED_UNIT = re.compile(r"(?<![/\d])(?<![/\d] )(?<!per )\b[km]?wh\b")
 """In a title: an energy unit that is no quantity and no denominator."""
 _UNRELATED_LINE = re.compile(r"\W*(\w+ )?(name|customer|address|total|holder)\b")
+_TITLE_SUBUNIT = re.compile(
+    rf"(?i)¢|\b(cents?|pence|centimes?|[øö]re|rappen|paise"
+    rf"|in ({_SUBUNIT})|({_SUBUNIT}) per (unit|{_ENERGY}))\b"
+)
 _FINAL_UNIT = re.compile(rf"(?:\bin|\b(?:units?|uom)\W|\(|^\W*meter\b.*[,;\t])[\s:,;=]*({_ENERGY})\W*$")
 """In any title line: a unit that ends it, as in `Customer usage in Wh`, `Demand (kW)` or `UOM,kW`."""
 UNIT_SUFFIX = (
@@ -228,7 +232,7 @@ def read_unit_factors(
         _refuse_different_title_units(table)
     has_subunit_row = any(unit.factors.get("currency", 1) != 1 for unit in units.values())
     title_words = [] if interval_hours else _split_words(f"{table.title}\n{table.footer}")
-    has_subunit_title = any(re.fullmatch(_SUBUNIT, word.casefold()) for word in title_words)
+    has_subunit_title = bool(_TITLE_SUBUNIT.search(" ".join(title_words)))
     factors, is_assumed = {}, False
     for texts, unit in units.items():
         stated = given.factors | unit.factors if is_mixed else unit.factors | given.factors

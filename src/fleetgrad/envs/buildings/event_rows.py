@@ -12,7 +12,7 @@ from pathlib import Path
 from fleetgrad.arrays import FloatArray
 from fleetgrad.config.columns import TIME_PATTERNS, TIME_SUFFIX, Roles, Schema, create_unnamed_column_error
 from fleetgrad.config.environment import FileFormat
-from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS
+from fleetgrad.config.intervals import DAY_SECONDS, HOUR_SECONDS, refuse_ending_title
 from fleetgrad.config.switches import FALSE, TRUE, is_varying_flag
 from fleetgrad.config.tables import Table, normalize_name
 from fleetgrad.envs.buildings.event_texts import (
@@ -197,11 +197,8 @@ def _read_table(path: Path, file_format: FileFormat) -> tuple[Table, Roles]:
 def read_event_rows(path: Path, file_format: FileFormat) -> tuple[Table, Roles, Table]:
     """Return (the rows that no flag or status switches off, the roles, the other rows)."""
     table, roles = _read_table(path, file_format)
-    if re.search(r"(?i)hour.?ending", table.title + table.footer) and "ending" not in roles["end"]:
-        raise InputError(
-            f"{path}: a title or footer says that the times are hour-ending, so an event may begin an hour "
-            "before its start; use the columns `date` and `hour_ending`, or the real times without that text"
-        )
+    if "ending" not in roles["end"]:  # hours 17 to 21 would begin at 16:00
+        refuse_ending_title(table, roles, file_format)
     cancelled_indexes = _find_cancelled_rows(table, roles, file_format)
     names = [name for role, name in roles.items() if role in TIME_PATTERNS]
     names += [name for name in table.columns if name.endswith("id") or TARGET_COLUMN.fullmatch(name)]

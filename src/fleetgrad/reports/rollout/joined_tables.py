@@ -49,7 +49,8 @@ def read_outside_text(rows: pl.LazyFrame, header: Table, names: list[str], roles
         lines.append(header.delimiter.join(filter(None, texts)))
         parts = set(map(normalize_name, re.split(f"[{DELIMITERS}]", lines[-1])))
         shared_count = sum(name == other != "" for name, other in zip(names, row_names, strict=False))
-        if shared_count > 1 or all(any(map(pattern.fullmatch, parts)) for pattern in header_patterns):
+        is_header = shared_count > 1 or all(any(map(pattern.fullmatch, parts)) for pattern in header_patterns)
+        if is_header and not re.match(TIME_PREFIX, texts[names.index(time_name)]):
             raise InputError(
                 f"{header.path}, line {line_number}: the header differs from the first table's; "
                 "join only files with equal columns, delimiters, time zones and units"

@@ -83,11 +83,14 @@ class MeterPower:
                 break
         return means
 
-    def _compute_hourly_means(self, hours: IntArray) -> FloatArray:
-        """Return each meter's mean by hour of day, which is NaN without readings."""
+    def _compute_hourly_means(self, hours: IntArray, interval_means: FloatArray | float = 0) -> FloatArray:
+        """Return each meter's mean difference from `interval_means` by hour of day, or NaN if unread."""
         selectors = (hours[:, None] == np.arange(24)).astype(np.float32)
-        blocks = self._map_meter_blocks(lambda *arrays: np.array([a @ selectors for a in arrays[:2]]))
-        sums, counts = np.concatenate(blocks, axis=1)
+
+        def sum_block(power: FloatArray, presence: FloatArray, _: IntArray) -> FloatArray:
+            return np.array([(power - presence * interval_means) @ selectors, presence @ selectors])
+
+        sums, counts = np.concatenate(self._map_meter_blocks(sum_block), axis=1)
         return np.where(counts > 0, sums / np.maximum(counts, 1), np.nan)
 
     def compute_profiles(self, hours: IntArray) -> FloatArray:
@@ -113,15 +116,22 @@ class MeterPower:
 
         return np.concatenate(self._map_meter_blocks(sum_block))
 
-    def estimate_peak(self, profiles: FloatArray, hours: IntArray, meter_weights: FloatArray) -> Peak:
+    def _compute_usual_power(self, hours: IntArray, interval_means: FloatArray) -> FloatArray:
+        """Return shape (24, meters). It does not depend on whether a meter lacks the readings of a peak."""
+        offsets = self._compute_hourly_means(hours, interval_means)
+        offsets = np.where(np.isnan(offsets), np.nanmean(offsets, axis=1, keepdims=True), offsets)
+        levels = np.bincount(hours, interval_means, 24) / np.maximum(np.bincount(hours, minlength=24), 1)
+        return np.ascontiguousarray((offsets + levels).T, np.float32)
+
+    def estimate_peak(
+        self, profiles: FloatArray, hours: IntArray, meter_weights: FloatArray, interval_means: FloatArray
+    ) -> Peak:
         """Estimate each interval's mean, regressed on the `profiles` of its hour, and the highest of them.
 
         A meter with a gap counts with its usual power at that hour, plus the others' deviation from theirs.
         """
         hourly_profiles, weights = np.ascontiguousarray(profiles.T), meter_weights.astype(np.float32)
-        hourly_means = self._compute_hourly_means(hours)
-        own_means = np.nanmean(hourly_means, axis=1, keepdims=True)
-        usual_power = np.ascontiguousarray(np.where(np.isnan(hourly_means), own_means, hourly_means).T)
+        usual_power = self._compute_usual_power(hours, interval_means)
 
         def estimate_intervals(indexes: IntArray) -> tuple[ArmMeans, ArmMeans]:
             """Return the means if the deviations (are equal for all meters, grow with their usual power)."""

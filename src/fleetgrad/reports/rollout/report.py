@@ -140,10 +140,10 @@ def _estimate_effects(
         outcomes[:, index], covariates[:, index] = compute_called_power(
             event_power, is_called, meters.is_acting, profiles, hours[is_event]
         )
-    for (is_member, probabilities), arm_power in zip(arms, arm_powers, strict=True):
+    for (is_member, probabilities), arm_power, means in zip(arms, arm_powers, interval_means, strict=True):
         meter_weights = 1 / probabilities[is_member]
         sums = estimate_arm_means(outcomes[is_member, :-1], covariates[is_member, :-1], meter_weights)
-        peaks.append(arm_power.estimate_peak(profiles[is_member], hours, meter_weights))
+        peaks.append(arm_power.estimate_peak(profiles[is_member], hours, meter_weights, means))
         estimates.append([*sums.estimate_columns(), peaks[-1].estimate])
     arm_means = np.array([peak.interval_means for peak in peaks])
     undiluted_means = meters.remove_dilution(arm_means, power.intervals)
