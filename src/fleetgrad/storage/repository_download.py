@@ -122,9 +122,9 @@ def _extend_archive(repository: Repository, archive: Archive, head: LogObject) -
     _append_objects(repository, archive, repository.iterate_objects(previous, head.sequence))
 
 
-def verify_log_prefix(repository: Repository, last_index: int) -> None:
+def verify_log_prefix(repository: Repository, last_index: int, head: LogObject | None = None) -> None:
     """Read what `download_log` needs to fill an empty archive through `last_index`."""
-    head, previous = repository.read_head(), None
+    head, previous = head or repository.read_head(), None
     for index in filter(head.head_index.__ge__, list_indexes(repository, SNAPSHOT_PREFIX)):
         with contextlib.suppress(DamagedRepositoryError):
             deque(iterate_parts(repository, index), maxlen=0)

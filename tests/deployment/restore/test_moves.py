@@ -404,6 +404,15 @@ def test_older_backup_leads_to_the_repository_that_was_created_again(cluster, op
     assert sorted(cluster.read_state()[0]) == ["a", "b"]
 
 
+def test_older_backup_is_forked_if_the_recreated_repository_is_damaged(cluster):
+    """recreated-2."""
+    backup_directory = recreate_repository(cluster)
+    [path] = Path(cluster.repository_url).glob("log/*/*/*01")
+    path.write_bytes(path.read_bytes()[:-1])
+    cluster.restore_backup(backup_directory, "--fork", "--recovery-key", cluster.root / "recovery.key")
+    assert "a" in cluster.read_state()[0]
+
+
 def test_older_backup_without_the_recovery_key_names_the_url_before_a_fork(cluster):
     """recreated-1."""
     backup_directory = recreate_repository(cluster)

@@ -132,13 +132,20 @@ class SourceLog:
                 )
             return
 
+    def _has_later_entries(self, repository: Repository) -> bool:
+        """Raise `RepositoryError` if a restore from `repository` could not reach the first of them."""
+        if (head := repository.find_intact_head()).head_index <= self._archive.head_index:
+            return False
+        verify_log_prefix(repository, self._archive.head_index + 1, head)
+        return True
+
     def _refuse_moved_log(self, error: DamagedRepositoryError) -> None:
         """Refuse a damaged repository whose successor has more of the log, and so more confirmed changes."""
         with contextlib.suppress(RepositoryError):
             for repository in self._repositories.values():
                 if (link := repository.read_successor()) and link.repository_id not in self._repositories:
                     successor = self._keys.open_repository(link, self._archive.entries.state)
-                    if successor.find_intact_head().head_index > self._archive.head_index:
+                    if self._has_later_entries(successor):
                         raise InputError(
                             f"{error}, but the cluster moved to repository={link.url}, which is readable; "
                             "restore from that URL"
@@ -154,10 +161,7 @@ class SourceLog:
                     f"{error}; if `repository init` created it again, it has the later changes, so restore "
                     "from that URL with its recovery key",
                 )
-            elif (
-                repository.repository_id != link.repository_id
-                and repository.find_intact_head().head_index > self._archive.head_index
-            ):
+            elif repository.repository_id != link.repository_id and self._has_later_entries(repository):
                 raise InputError(
                     f"{error}, because the cluster created it again, and it has later changes; restore from "
                     "that URL"
