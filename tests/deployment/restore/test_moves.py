@@ -421,6 +421,16 @@ def test_older_backup_without_the_recovery_key_names_the_url_before_a_fork(clust
     assert "restore from that URL" in cluster.restore_backup(backup_directory, "--fork")["warning"]
 
 
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_fork_of_a_backup_names_the_pruned_rounds_that_it_lacks(cluster, is_pruned):
+    """pruned-fork-1."""
+    cluster.commit_rounds(60)
+    assert not is_pruned or cluster.prune_archive()
+    backup_directory = cluster.create_backup()
+    shutil.rmtree(cluster.repository_url)
+    assert ("pruned" in cluster.restore_backup(backup_directory, "--fork")["warning"]) == is_pruned
+
+
 def move_pruned_cluster(cluster):
     """Delete the old repository once the new one has the whole history."""
     old_url = cluster.repository_url

@@ -210,6 +210,11 @@ class StagedRestore:
                 f"{self._source.omission}; repeat later revocations, enrolments, key rotations, quarantines, "
                 "exclusions, rollbacks, pauses, settings, job updates and replacements of the server key"
             )
+            if (first_index := self._archive.first_index) > 1:
+                self.warnings.append(
+                    f"the rounds before index={first_index} were pruned, and are only in the earlier "
+                    "repositories; if those are lost, `versions list` and `versions verify` fail"
+                )
 
     def _take_over(self) -> None:
         """The repository never records substitute ports, which no device knows, for the next takeover."""
