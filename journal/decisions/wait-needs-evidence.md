@@ -1,6 +1,6 @@
 # A wait omits a device only on evidence
 
-Closes stop-15 and stop-17. It replaces the rules of stop-9 and stop-12.
+Closes stop-15, stop-17 and stop-18. It replaces the rules of stop-9 and stop-12.
 
 ## Problem
 
@@ -10,13 +10,14 @@ Each choice of that time gave a wrong answer, because silence looks the same for
 ## Rule
 
 A device that may hold a lease is omitted only if the table would have its last request. Otherwise it is awaited until it reports, or until the lease from that request has expired.
-`_may_lack_last_report` in server/devices/stop_progress.py is the only implementation. The request may be lost in three cases:
+`_may_lack_last_report` in server/devices/stop_progress.py is the only implementation. The request may be lost in four cases:
 
 | Case | Devices | Until |
 |---|---|---|
 | A restore | Those without a report since | The restore's leases expire |
 | Heads that no worker's span covers, as with empty or old disks on all replicas | Those that had been in the rollout, and have no later report | The leases from those heads expire |
 | The records of half of the replicas end before the command | All | Those records arrive |
+| The records of one replica end before the command, its pages do not arrive, and its gateway may serve | All | They arrive, or no worker of it is found serving |
 
 Firmware that the log records as having no lease never expires. A fork cannot count the devices that it lacks, so its waits fail until their leases have expired.
 The 10 minutes now only decide when a wait without a timeout gives up. `contact_start_time`, the two `active_count` fields and `restore_unix_time` are deleted.
@@ -33,6 +34,7 @@ The 10 minutes now only decide when a wait without a timeout gives up. `contact_
 ## Tolerance
 
 One replica's last seconds, and up to 20 entries around a crash of every gateway, do not count as lost history. A device whose only recent request fell in that time is taken to be offline; it stays in `offline_unstopped_count`.
+The records of a replica that is not found serving may end at any time. That is wrong if it served unread before ([stop-19](../bugs/stop-counts/stop-19-unread-replica-is-lost.md), open).
 A takeover is taken to know every device, although it can lack an enrolment whose command exited with 3.
 
 ## Cost

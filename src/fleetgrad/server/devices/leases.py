@@ -42,6 +42,8 @@ class TableView(NamedTuple):
     """See `find_lost_history`."""
     majority_end_index: int = 2**32 - 1
     """The records of a majority of the replicas reach this head."""
+    unread_end_index: int = 2**32 - 1
+    """So do those of each peer that may serve devices, but whose last pass failed."""
 
 
 class DeviceStates(NamedTuple):

@@ -26,6 +26,7 @@ from fleetgrad.server.devices.leases import TableView
 from fleetgrad.server.devices.permissions import Permissions
 from fleetgrad.server.devices.saved_reports import list_saved_paths, read_saved_records
 from fleetgrad.server.devices.table import DeviceTable, Page, PageCursor
+from fleetgrad.server.gateway.peer_api import STATUS_PATH, GatewayStatus
 from fleetgrad.server.pacing import wait_for_next_poll
 from fleetgrad.server.peer_tasks import run_peer_tasks
 from fleetgrad.server.supervisor.reports import ReplicaReport
@@ -99,6 +100,8 @@ class DeviceService:
         self._query_lock = asyncio.Lock()
         """Queries that wait for the table must not occupy the threads that plan a stop."""
         self._pollers = {config.name: _Poller(self._wait_for_own_workers)}
+        self._read_names: set[str] = set()
+        """The peers whose last pass was complete, or ended with no worker of theirs found serving."""
         self._change_index = 0
         self._operation_time = math.inf
         """When the table's thread began its current operation."""
@@ -176,6 +179,13 @@ class DeviceService:
         report = await self._fetch_report(peer)
         return report is not None and report.is_storage_only
 
+    async def _is_serving(self, peer: ReplicaEndpoints) -> bool:
+        urls = [peer.format_url(port) + STATUS_PATH for port in peer.gateway_ports]
+        statuses = await asyncio.gather(
+            *(fetch_document(self._session, url, GatewayStatus, _PAGE_TIMEOUT_SECONDS) for url in urls)
+        )
+        return any(status and not status.refusal_reason for status in statuses)
+
     async def _copy_page(self, peer: ReplicaEndpoints) -> PageCursor | None:
         """Return the next cursor, or None if the peer does not answer."""
         cursor = await self._use_table(lambda table: table.get_cursor(peer.name))
@@ -189,6 +199,10 @@ class DeviceService:
     async def _copy_pages(self, peer: ReplicaEndpoints) -> None:
         while (cursor := await self._copy_page(peer)) and cursor.first_row:
             pass
+        if cursor is None and await self._is_serving(peer):
+            self._read_names.discard(peer.name)
+        else:
+            self._read_names.add(peer.name)
         if cursor is None and await self._is_storage_only(peer):
             head_index = await self._log.confirm_head()
             if await self._is_storage_only(peer):
@@ -277,9 +291,10 @@ class DeviceService:
             raise UnavailableError("the device table is catching up with the log") from None
         if waits_for_peers:
             await asyncio.gather(*(poller.wait_for_new_pass() for poller in self._pollers.values()))
+        unread_names = {peer.name for peer in self._list_peers()} - self._read_names
 
         def run_on_view(archive: Archive) -> Result:
-            with table.open_view(archive.state.config.time_scale) as view:
+            with table.open_view(archive.state.config.time_scale, unread_names) as view:
                 return query(archive, view)
 
         async with self._query_lock:

@@ -123,7 +123,8 @@ def _may_lack_last_report(view: TableView, rows: slice, command_index: int) -> B
         & (np.arange(rows.start, rows.stop) <= log.restored_count)
         & (never_expires | log.may_have_lost_leases)
     )
-    return np.asarray(is_lost_with_tables | is_lost_with_cluster | (view.majority_end_index < command_index))
+    is_unread = min(view.majority_end_index, view.unread_end_index) < command_index
+    return np.asarray(is_lost_with_tables | is_lost_with_cluster | is_unread)
 
 
 def is_awaiting_reports(view: TableView, command_index: int, command_time: float) -> bool:

@@ -11,7 +11,7 @@ import os
 import statistics
 import threading
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from concurrent.futures import Future
 from itertools import takewhile
 from pathlib import Path
@@ -317,13 +317,14 @@ class DeviceTable:
             and all(s.end_index < end_index for s in coverage[name])
         ]
 
-    def _find_majority_end_index(self, coverage: Coverage) -> int:
+    def _find_end_indexes(self, coverage: Coverage) -> dict[str, int]:
+        """Return the head that the records of each current replica reach, by its name."""
         end_indexes: dict[str, int] = {}
         for worker_name in self._worker_names:
             if not self._grant_ranges.get(name := get_replica_name(worker_name), (0, None))[1]:
                 end_index = max((span.end_index for span in coverage.get(worker_name, ())), default=0)
                 end_indexes[name] = min(end_index, end_indexes.get(name, end_index))
-        return statistics.median_low(end_indexes.values() or [0])
+        return end_indexes
 
     def get_cursor(self, peer_name: str) -> PageCursor:
         """Return the cursor for the peer's next page."""
@@ -396,11 +397,11 @@ class DeviceTable:
         )
 
     @contextlib.contextmanager
-    def open_view(self, time_scale: float) -> Iterator[TableView]:
-        """The table applies no entry during the context."""
+    def open_view(self, time_scale: float, unread_names: Collection[str] = ()) -> Iterator[TableView]:
+        """The table applies no entry during the context. See `unread_end_index` for `unread_names`."""
         with self._permissions_lock:
             coverage, end_index = self._coverage, self.permissions.log.change_index
-            names = {*self._worker_names, *coverage}
+            names, end_indexes = {*self._worker_names, *coverage}, self._find_end_indexes(coverage)
             yield TableView(
                 self.permissions,
                 self.records.columns,
@@ -415,5 +416,6 @@ class DeviceTable:
                 time.time(),
                 self._last_grant_indexes,
                 find_lost_history(coverage),
-                self._find_majority_end_index(coverage),
+                statistics.median_low(end_indexes.values() or [0]),
+                min((end_indexes[name] for name in unread_names if name in end_indexes), default=2**32 - 1),
             )
