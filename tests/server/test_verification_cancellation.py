@@ -12,10 +12,12 @@ from fleetgrad.coordinator.entries import Device, Enrolment
 from fleetgrad.process_pool import ProcessPoolError
 from fleetgrad.server.archiver import __main__ as archiver_main
 from fleetgrad.server.archiver import derived_tables, verification
-from fleetgrad.storage.archive_database import DamagedArchiveError
+from fleetgrad.storage.archive_database import DamagedArchiveError, get_damage_report_path
 from fleetgrad.storage.cancellation import QueryCancelledError
 from tests.server.harness import await_condition
 from tests.storage.logs import create_coordinator
+
+TIMEOUT_SECONDS = 60
 
 
 def test_verification_gives_way_between_enrolments_and_is_repeated(tmp_path, monkeypatch):
@@ -83,4 +85,31 @@ def test_child_has_a_low_priority_and_ends_on_request(large_path, monkeypatch):
 
     blocks_copy, other_children = threading.Event(), set(psutil.Process().children())
     monkeypatch.setattr(verification, "verify_archive", block_verification)
+    asyncio.run(run_test())
+
+
+@pytest.mark.parametrize("event", ["damage report", "stopped child"])
+def test_unfinished_child_does_not_delay_the_detection_of_damage(large_path, monkeypatch, event):
+    """scrub-child-1. The archiver's own verification, or that of the next child, finds the wrong row."""
+
+    async def run_test():
+        task = asyncio.create_task(archiver_main._verify_periodically(large_path, 0.0, blocks_copy))
+        try:
+            await await_condition(large_path.with_name("started").exists)
+            [child] = set(psutil.Process().children()) - other_children
+            monkeypatch.setattr(verification, "verify_archive", archiver_main.verify_archive)
+            if event == "damage report":
+                get_damage_report_path(large_path).touch()
+            else:
+                child.suspend()
+            with pytest.raises(DamagedArchiveError, match="table=agents"):
+                await asyncio.wait_for(task, TIMEOUT_SECONDS)
+            assert not child.is_running()
+        finally:
+            blocks_copy.set()
+
+    blocks_copy, other_children = threading.Event(), set(psutil.Process().children())
+    monkeypatch.setattr(verification, "verify_archive", block_verification)
+    monkeypatch.setattr(archiver_main, "_LARGE_ARCHIVE_DELAY_SECONDS", 0.0)
+    monkeypatch.setattr(verification, "_lower_priority", None)  # a busy machine would starve the child
     asyncio.run(run_test())

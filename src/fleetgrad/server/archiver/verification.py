@@ -15,7 +15,7 @@ from fleetgrad.process_pool import ProcessPool, ProcessPoolError
 from fleetgrad.server.archiver.derived_tables import find_any_mismatch, verify_recent_rows
 from fleetgrad.server.files import sync_path
 from fleetgrad.storage.archive import Archive
-from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage
+from fleetgrad.storage.archive_database import DamagedArchiveError, detect_damage, get_damage_report_path
 from fleetgrad.storage.cancellation import CANCELLATION, QueryCancelledError
 
 _LARGE_ARCHIVE_BYTES = 30_000_000
@@ -78,18 +78,27 @@ def _lower_priority() -> None:
     os.nice(_CHILD_NICENESS)
 
 
+def _is_child_stopped(pid: int) -> bool:
+    try:
+        return os.waitid(os.P_PID, pid, os.WSTOPPED | os.WNOHANG | os.WNOWAIT) is not None
+    except ChildProcessError:  # it has exited
+        return False
+
+
 def verify_archive_in_background(path: Path, is_cancelled: threading.Event) -> None:
     """Like a complete `verify_archive`, but a child process at a low priority checks a large archive.
 
     In a thread, the check would hold the GIL for minutes, which the archiver needs for each new entry.
+    The caller handles no damage report meanwhile, so a report or a stopped child also cancels the check.
     """
     if is_large_archive(path):
         try:
             pool = ProcessPool(1, _CHILD_TIMEOUT_SECONDS, _lower_priority)
             with contextlib.closing(pool):
                 result = pool.submit_call(verify_archive, path)
+                [child], report_path = pool.list_processes(), get_damage_report_path(path)
                 while not wait([result], _CANCELLATION_POLL_SECONDS).done:
-                    if is_cancelled.is_set():
+                    if is_cancelled.is_set() or report_path.exists() or _is_child_stopped(child.pid):
                         raise QueryCancelledError
                 return result.result()
         except ProcessPoolError as error:
