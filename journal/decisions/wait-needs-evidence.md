@@ -36,6 +36,7 @@ The 10 minutes now only decide when a wait without a timeout gives up. `contact_
 One replica's last seconds, and up to 20 entries around a crash of every gateway, do not count as lost history. A device whose only recent request fell in that time is taken to be offline; it stays in `offline_unstopped_count`.
 The records of a replica that is not found serving may end at any time. That is wrong if it served unread before ([stop-19](../bugs/stop-counts/stop-19-unread-replica-is-lost.md), open).
 A takeover is taken to know every device, although it can lack an enrolment whose command exited with 3.
+The wait for a revocation succeeds in a fork, although `--label` cannot have selected a device whose enrolment is lost. The entry has only indexes, so the wait cannot tell a label from names, and it claims nothing about unrevoked devices.
 
 ## Cost
 
