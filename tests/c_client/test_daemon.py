@@ -1,8 +1,11 @@
 """One daemon applies every reply, whatever happens to its commands, and acknowledges each stop."""
 
+import ctypes
 import os
 import shutil
 import signal
+import socket
+import subprocess
 import time
 from dataclasses import replace
 from pathlib import Path
@@ -268,6 +271,87 @@ def test_persistent_daemon_receives_a_stop_with_an_unusable_state(device, name):
     device.serve_until(lambda: not has_permission_file(device))
     process.terminate()
     assert device.wait_for_result(process).status == 0
+
+
+def start_read_only_service(device):
+    device.wait_for_daemon_exit()
+    device.discard_requests()
+    make_unopenable(device, "lock")
+    device.start_command("daemon", "--fetch-interval-seconds", "1")
+    device.wait_for_request()
+
+
+@pytest.mark.parametrize("change", ["emptied", "other", "absent"])
+def test_fetch_finds_a_read_only_service_without_its_runtime_socket(device, tmp_path, monkeypatch, change):
+    """service-ro-2."""
+    runtime_directory = tmp_path / "runtime"
+    if change != "absent":
+        runtime_directory.mkdir()
+    monkeypatch.setenv("FLEETGRAD_RUNTIME_DIRECTORY", str(runtime_directory))
+    start_read_only_service(device)
+    if change == "emptied":
+        shutil.rmtree(runtime_directory / f"fleetgrad-{os.geteuid()}")
+    elif change == "other":
+        monkeypatch.setenv("FLEETGRAD_RUNTIME_DIRECTORY", str(tmp_path))
+    assert fetch_policy(device)["may_act"] and has_permission_file(device)
+    commit_command(device, "stop")
+    device.serve_until(lambda: not has_permission_file(device))
+
+
+@pytest.mark.fault
+@pytest.mark.parametrize(
+    "is_directory_shared",
+    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="service-ro-2"))],
+)
+def test_fetch_finds_a_read_only_service_from_another_network_namespace(
+    device, tmp_path, monkeypatch, is_directory_shared
+):
+    if os.geteuid() != 0 or subprocess.run(["unshare", "--net", "true"], capture_output=True).returncode:
+        pytest.skip("unshare --net is not permitted")
+    start_read_only_service(device)
+    if not is_directory_shared:
+        monkeypatch.setenv("FLEETGRAD_RUNTIME_DIRECTORY", str(tmp_path))
+    assert fetch_policy(device, preexec_fn=enter_network_namespace)["may_act"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="seteuid needs root")
+@pytest.mark.parametrize("is_listener", [False, True])
+def test_abstract_socket_rejects_a_peer_of_another_user(device, is_listener):
+    status = device.state_directory.stat()
+    address = f"\0fleetgrad-{status.st_dev:x}-{status.st_ino:x}".ljust(108, "\0")
+    device.wait_for_daemon_exit() if is_listener else start_read_only_service(device)
+    peer = device.enter_context(socket.socket(socket.AF_UNIX))
+    peer.settimeout(TIMEOUT_SECONDS)
+    os.seteuid(10001)
+    try:
+        if is_listener:
+            peer.bind(address)
+            peer.listen()
+        else:
+            peer.connect(address)
+    finally:
+        os.seteuid(0)
+    if is_listener:
+        assert fetch_policy(device)["may_act"]
+        peer = device.enter_context(peer.accept()[0])
+    assert peer.recv(1) == b""
+
+
+def enter_network_namespace():
+    assert ctypes.CDLL(None).unshare(0x40000000) == 0  # CLONE_NEWNET
+
+
+def test_reboot_ends_a_permission_granted_after_the_runtime_directory_was_emptied(
+    device, tmp_path, monkeypatch
+):
+    """service-ro-2."""
+    device.wait_for_daemon_exit()
+    monkeypatch.setenv("FLEETGRAD_RUNTIME_DIRECTORY", str(tmp_path))
+    start_persistent_daemon(device)
+    for _ in range(2):
+        assert fetch_policy(device)["may_act"] and has_permission_file(device)
+        shutil.rmtree(tmp_path / f"fleetgrad-{os.geteuid()}")  # a reboot also empties the tmpfs
+        assert not has_permission_file(device)
 
 
 def test_persistent_daemon_exits_once_its_state_is_writable(device):

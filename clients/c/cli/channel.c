@@ -1,3 +1,5 @@
+#define _GNU_SOURCE /* struct ucred */
+
 #include "channel.h"
 
 #include "system.h"
@@ -40,6 +42,22 @@ start_message create_start_message(const provisioning *device) {
     return message;
 }
 
+static int open_address(const struct sockaddr_un *address, bool is_listener) {
+    const struct sockaddr *name = (const struct sockaddr *)address;
+    int descriptor = socket(AF_UNIX, SOCK_STREAM, 0);
+    mode_t previous_mask = umask(0177);
+    bool is_open =
+        descriptor >= 0 && fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0 &&
+        (is_listener ? !bind(descriptor, name, sizeof *address) && !listen(descriptor, LISTEN_BACKLOG)
+                     : !connect(descriptor, name, sizeof *address));
+    int error_number = errno;
+    umask(previous_mask);
+    if (!is_open && descriptor >= 0)
+        close(descriptor);
+    errno = error_number;
+    return is_open ? descriptor : -1;
+}
+
 static int open_socket(const char *directory, bool is_listener) {
     struct sockaddr_un address = {.sun_family = AF_UNIX};
     int directory_descriptor = -1;
@@ -48,21 +66,57 @@ static int open_socket(const char *directory, bool is_listener) {
     else
         snprintf(address.sun_path, sizeof address.sun_path, "/proc/self/fd/%d" SOCKET_NAME,
                  directory_descriptor = open(directory, O_RDONLY));
-    const struct sockaddr *name = (const struct sockaddr *)&address;
-    int descriptor = socket(AF_UNIX, SOCK_STREAM, 0);
-    mode_t previous_mask = umask(0177);
-    bool is_open =
-        descriptor >= 0 && fcntl(descriptor, F_SETFL, O_NONBLOCK) == 0 &&
-        (is_listener ? !bind(descriptor, name, sizeof address) && !listen(descriptor, LISTEN_BACKLOG)
-                     : !connect(descriptor, name, sizeof address));
+    int descriptor = open_address(&address, is_listener);
     int error_number = errno;
-    umask(previous_mask);
     if (directory_descriptor >= 0)
         close(directory_descriptor);
-    if (!is_open && descriptor >= 0)
-        close(descriptor);
     errno = error_number;
-    return is_open ? descriptor : -1;
+    return descriptor;
+}
+
+#ifdef __linux__
+static int open_abstract_socket(const char *state_directory, bool is_listener) {
+    struct stat status;
+    if (stat(state_directory, &status) != 0)
+        return -1;
+    struct sockaddr_un address = {.sun_family = AF_UNIX};
+    snprintf(address.sun_path + 1, sizeof address.sun_path - 1, "fleetgrad-%llx-%llx",
+             (unsigned long long)status.st_dev, (unsigned long long)status.st_ino);
+    return open_address(&address, is_listener);
+}
+
+static bool is_trusted_peer(int descriptor, const char *state_directory) {
+    struct ucred peer;
+    socklen_t size = sizeof peer;
+    struct stat status;
+    return getsockopt(descriptor, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+           (peer.uid == 0 || peer.uid == geteuid() ||
+            (stat(state_directory, &status) == 0 && peer.uid == status.st_uid));
+}
+#else
+#define open_abstract_socket(state_directory, is_listener) ((void)(state_directory), errno = ENOSYS, -1)
+#define is_trusted_peer(descriptor, state_directory) ((void)(state_directory), false)
+#endif
+
+/* Returns `descriptor`, or closes it and returns -1. */
+static int check_peer(int descriptor, const char *state_directory) {
+    if (descriptor < 0 || is_trusted_peer(descriptor, state_directory))
+        return descriptor;
+    close(descriptor);
+    errno = EACCES;
+    return -1;
+}
+
+int listen_on_abstract_socket(const char *state_directory) {
+    return open_abstract_socket(state_directory, true);
+}
+
+int accept_on_abstract_socket(int listener, const char *state_directory) {
+    return check_peer(accept(listener, NULL, NULL), state_directory);
+}
+
+int connect_to_abstract_socket(const char *state_directory) {
+    return check_peer(open_abstract_socket(state_directory, false), state_directory);
 }
 
 int listen_in_directory(const char *directory) {

@@ -76,6 +76,12 @@ start_message create_start_message(const provisioning *device);
 int listen_in_directory(const char *directory);
 int connect_in_directory(const char *directory);
 
+/* The same for Linux's abstract socket that is named after the device and inode of `state_directory`. It has
+ * no file mode, so each end requires its peer to be root, the same user or the owner of `state_directory`. */
+int listen_on_abstract_socket(const char *state_directory);
+int accept_on_abstract_socket(int listener, const char *state_directory);
+int connect_to_abstract_socket(const char *state_directory);
+
 void delete_socket_file(const char *directory);
 
 void open_channel(message_channel *channel, int descriptor);

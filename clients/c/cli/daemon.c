@@ -27,7 +27,7 @@ enum {
 
 static client_service service;
 static udp_transport transport;
-static int listener = -1;
+static int listener = -1, abstract_listener = -1;
 static char *runtime_socket_directory; /* NULL unless the listener is there. */
 
 static void forward_diagnostic(bool is_error, const char *text) {
@@ -114,10 +114,11 @@ static void flush_connections(bool should_close_ended) {
 }
 
 static void wait_for_event(int64_t deadline) {
-    struct pollfd descriptors[2 + ADDRESS_FAMILY_COUNT + MAX_CONNECTION_COUNT] = {
+    struct pollfd descriptors[3 + ADDRESS_FAMILY_COUNT + MAX_CONNECTION_COUNT] = {
         {.fd = get_signal_descriptor(), .events = POLLIN},
-        {.fd = find_unused_connection() ? listener : -1, .events = POLLIN}};
-    size_t count = 2;
+        {.fd = find_unused_connection() ? listener : -1, .events = POLLIN},
+        {.fd = find_unused_connection() ? abstract_listener : -1, .events = POLLIN}};
+    size_t count = 3;
     for (size_t index = 0; index < ADDRESS_FAMILY_COUNT; index++)
         descriptors[count++] = (struct pollfd){.fd = transport.sockets[index], .events = POLLIN};
     for (size_t index = 0; index < MAX_CONNECTION_COUNT; index++)
@@ -143,6 +144,8 @@ static bool run_iteration(void) {
     save_service_state(&service);
     flush_connections(has_command || service.is_persistent || !find_unused_connection());
     int descriptor = listener >= 0 && find_unused_connection() ? accept(listener, NULL, NULL) : -1;
+    if (descriptor < 0 && abstract_listener >= 0 && find_unused_connection())
+        descriptor = accept_on_abstract_socket(abstract_listener, service.store.directory);
     if (descriptor >= 0)
         add_connection(descriptor);
     return has_command || descriptor >= 0;
@@ -189,18 +192,22 @@ static const char *serve_commands(void) {
     }
 }
 
-/* The service must receive stops even if the state directory is read-only. */
+/* The service must receive stops even if the state directory is read-only. A command finds the abstract
+ * socket whatever its runtime directory is, and the socket file from another network namespace. */
 static void open_listener(const state_store *store) {
     if (store->lock_descriptor >= 0 && (listener = listen_in_directory(store->directory)) < 0)
         report_file_error("create a socket in", store->directory, false);
     if (listener >= 0 || !service.is_persistent)
         return;
+    if ((abstract_listener = listen_on_abstract_socket(store->directory)) < 0)
+        report_file_error("create an abstract socket for", store->directory, false);
     if ((runtime_socket_directory = get_runtime_socket_directory(store->directory))) {
         mkdir(runtime_socket_directory, 0700);
         listener = listen_in_directory(runtime_socket_directory);
     }
     if (listener < 0)
-        report_file_error("create a socket in the runtime directory for", store->directory, true);
+        report_file_error("create a socket in the runtime directory for", store->directory,
+                          abstract_listener < 0);
 }
 
 static const char *run_daemon(uint32_t fetch_interval_seconds) {

@@ -226,7 +226,7 @@ static int connect_to_listener(const char *state_directory) {
     if (directory)
         descriptor = connect_in_directory(directory);
     free(directory);
-    return descriptor;
+    return descriptor >= 0 ? descriptor : connect_to_abstract_socket(state_directory);
 }
 
 void connect_to_daemon(const command_request *request) {

@@ -110,8 +110,18 @@ bool has_permission_file(const permission_file *file) {
     return access(file->link_path, F_OK) == 0;
 }
 
+/* The user's subdirectory may have been deleted since open_permission_file. */
+static bool create_runtime_file(const char *path) {
+    char *directory = create_runtime_directory();
+    if (!directory)
+        report_file_error("use", "the runtime directory", false);
+    bool is_created = directory && create_empty_file(path);
+    free(directory);
+    return is_created;
+}
+
 void create_permission_file(const permission_file *file) {
-    bool has_target = file->target_path && create_empty_file(file->target_path);
+    bool has_target = file->target_path && create_runtime_file(file->target_path);
     if (has_permission_file(file) || !delete_file(file->link_path))
         return;
     if (!has_target || symlink(file->target_path, file->link_path) != 0)
@@ -126,7 +136,7 @@ bool delete_permission_file(const permission_file *file) {
 
 void save_boot_revocation(const permission_file *file) {
     if (file->revocation_path)
-        create_empty_file(file->revocation_path);
+        create_runtime_file(file->revocation_path);
 }
 
 void delete_boot_revocation(const permission_file *file) {

@@ -8,6 +8,6 @@ Found by a model tester. The service exited at each start, while `fetch` still g
 Its restart loop used to end a passing failure. So it now exits once the lock file is writable, or, if another file failed, at the first submit after 300 s.
 Without that delay, firmware that repeats a failing submit could keep the service from polling.
 
-**Limits.** It still exits if neither directory takes a socket. In memory mode, a command of another user does not find it, and times out.
+**Limits.** It exited if neither directory took a socket, and a command of another user did not find it: see service-ro-2.
 
 **Tests.** `test_persistent_daemon_receives_a_stop_with_an_unusable_state` and `test_persistent_daemon_exits_once_its_state_is_writable` in tests/c_client/test_daemon.py. The exit after 300 s has no test.
