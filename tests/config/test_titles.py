@@ -249,7 +249,16 @@ def test_only_starts_beside_a_text_with_hour_ending_need_their_role(tmp_path, ti
     assert first_starts[0] - first_starts[1] == 3600
 
 
-@pytest.mark.parametrize("title", ["Start is hour beginning and End is hour ending", "Not hour ending"])
+@pytest.mark.parametrize(
+    "title",
+    [
+        "Start is hour beginning and End is hour ending",
+        "Not hour ending",
+        "Billing period ending 2026-07-31",
+        "Usage for the period ending July 31",
+        "Usage for the 24 hours ending July 31",
+    ],
+)
 def test_title_that_confirms_the_starts_has_no_effect(tmp_path, title):
     assert_text_has_no_effect(InputFiles(tmp_path), [title], [])
 

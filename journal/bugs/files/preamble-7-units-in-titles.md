@@ -16,4 +16,6 @@ Each of the four versions of this rule has been a list of forms, so other titles
 A second tester found that these fixes refused right files: the title `Meter,7001,kWh` counted as a header, `4 p.m.` as pence, and `End is hour ending` as a contradiction. Those are read again.
 Tariffs and meter files with only a `start` now have the rule on "hour ending" too. Joined tables without a unit in their header are still refused for `Name,Mary Jones (MJ)` or a note that ends `in kW` (preamble-9).
 
+A third tester found that `Billing period ending 2026-07-31` then refused a file. The rule no longer matches `period`, or a count of hours.
+
 **Test.** Twelve cases in tests/config/test_titles.py failed without the fixes. preamble-9 has an expected failure in tests/known_issues/test_input_files.py.

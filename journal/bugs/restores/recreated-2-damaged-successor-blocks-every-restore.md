@@ -6,4 +6,7 @@ Found by a model tester of the fix of recreated-1, before the release. With one 
 
 **Fix.** Both refuse only if a restore from the other repository can read the first entry that the source lacks.
 
+That fix had its own bug, recreated-3, which the same tester found: if the backup ended among pruned rounds, the check failed at the skip, so a fork of an intact repository was accepted.
+An intact snapshot at or after the entry now suffices. `test_backup_that_ends_among_pruned_rounds_leads_to_the_recreated_repository` failed without that.
+
 **Test.** `test_older_backup_is_forked_if_the_recreated_repository_is_damaged` failed without the fix, and the tester's script now forks.

@@ -88,7 +88,7 @@ class Intervals:
 def refuse_ending_title(table: Table, roles: Roles, file_format: FileFormat) -> None:
     """Refuse a start column whose times a title or footer describes as ends, unless the format names it."""
     text = f"{table.title}\n{table.footer}".lower()
-    has_ends = re.search(r"(?<!not )\b(hour|interval|period)s?.?ending", text) and "beginning" not in text
+    has_ends = re.search(r"(?<!not )(?<!\d\d )\b(hour|interval)s?.?ending", text) and "beginning" not in text
     if has_ends and "start" not in file_format.columns:
         raise InputError(
             f"{table.path}: a title or footer says that each time ends its interval, but {roles['start']} "

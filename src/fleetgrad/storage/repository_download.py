@@ -129,6 +129,8 @@ def verify_log_prefix(repository: Repository, last_index: int, head: LogObject |
         with contextlib.suppress(DamagedRepositoryError):
             deque(iterate_parts(repository, index), maxlen=0)
             previous, _ = _find_start_object(repository, index, head)
+            if index >= last_index:
+                return
             break
     last, _ = _find_start_object(repository, min(last_index, head.head_index), head)
     log_objects = repository.iterate_objects(previous, last.sequence)

@@ -404,6 +404,18 @@ def test_older_backup_leads_to_the_repository_that_was_created_again(cluster, op
     assert sorted(cluster.read_state()[0]) == ["a", "b"]
 
 
+def test_backup_that_ends_among_pruned_rounds_leads_to_the_recreated_repository(cluster):
+    """recreated-3."""
+    backup_directory = cluster.create_backup()
+    cluster.commit_rounds(60)
+    assert cluster.prune_archive()
+    shutil.rmtree(cluster.repository_url)
+    cluster.move_repository(Path(cluster.repository_url), "--abandon-current")
+    cluster.enrol_device("b")
+    with pytest.raises(InputError, match=r"has later changes; restore from that URL$"):
+        cluster.restore_backup(backup_directory, "--fork", "--recovery-key", cluster.root / "recovery.key")
+
+
 def test_older_backup_is_forked_if_the_recreated_repository_is_damaged(cluster):
     """recreated-2."""
     backup_directory = recreate_repository(cluster)
