@@ -82,7 +82,14 @@ def test_low_prices_beside_a_text_with_mwh_need_their_unit(tmp_path, template, h
 
 
 @pytest.mark.parametrize(
-    "template", ["All prices in cents\n{}", "{}\nPrices are in pence", "Rates (p/kWh)\n{}"]
+    "template",
+    [
+        "All prices in cents\n{}",
+        "{}\nPrices are in pence",
+        "Rates (p/kWh)\n{}",
+        "Unit: ct\n{}",
+        "Prices (p)\n{}",
+    ],
 )
 @pytest.mark.parametrize("header", ["Price per kWh", "Price per unit"])
 def test_high_prices_without_a_currency_beside_a_text_with_a_subunit_need_their_unit(

@@ -56,7 +56,7 @@ _STATED_UNIT = re.compile(r"(?<![/\d])(?<![/\d] )(?<!per )\b[km]?wh\b")
 _UNRELATED_LINE = re.compile(r"\W*(\w+ )?(name|customer|address|total|holder)\b")
 _TITLE_SUBUNIT = re.compile(
     rf"(?i)¢|\b(cents?|pence|centimes?|[øö]re|rappen|paise"
-    rf"|in ({_SUBUNIT})|({_SUBUNIT}) per (unit|{_ENERGY}))\b"
+    rf"|(in|prices?|units?|currency) ({_SUBUNIT})|({_SUBUNIT}) per (unit|{_ENERGY}))\b"
 )
 _FINAL_UNIT = re.compile(rf"(?:\bin|\b(?:units?|uom)\W|\(|^\W*meter\b.*[,;\t])[\s:,;=]*({_ENERGY})\W*$")
 """In any title line: a unit that ends it, as in `Customer usage in Wh`, `Demand (kW)` or `UOM,kW`."""
