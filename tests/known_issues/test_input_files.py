@@ -27,3 +27,9 @@ def test_accounts_that_differ_only_after_a_space_are_two_meters(tmp_path):
 def test_footer_of_joined_tables_does_not_contradict_their_titles(tmp_path):
     text = f"{join_meter_tables(['Unit,Wh'] * 2)}\nDivide by 1000 to get kWh"
     assert len(InputFiles(tmp_path).read_meters(text, unit="Wh").names) == 2
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="subunit-2: the title's form is unknown")
+def test_high_prices_below_a_german_title_with_a_subunit_need_their_unit(tmp_path):
+    with pytest.raises(InputError):
+        InputFiles(tmp_path).read_prices("Preise (ct)\nstart,Price per kWh\n00:00,12\n16:00,45")

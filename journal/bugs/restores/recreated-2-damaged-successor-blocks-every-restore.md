@@ -9,4 +9,7 @@ Found by a model tester of the fix of recreated-1, before the release. With one 
 That fix had its own bug, recreated-3, which the same tester found: if the backup ended among pruned rounds, the check failed at the skip, so a fork of an intact repository was accepted.
 An intact snapshot at or after the entry now suffices. `test_backup_that_ends_among_pruned_rounds_leads_to_the_recreated_repository` failed without that.
 
+Another tester found recreated-4: the check still failed at a skip that only the copied history covers. It now reads that history.
+`test_early_backup_leads_to_a_successor_that_has_only_the_copied_history` failed without that.
+
 **Test.** `test_older_backup_is_forked_if_the_recreated_repository_is_damaged` failed without the fix, and the tester's script now forks.

@@ -132,7 +132,11 @@ def verify_log_prefix(repository: Repository, last_index: int, head: LogObject |
             if index >= last_index:
                 return
             break
-    last, _ = _find_start_object(repository, min(last_index, head.head_index), head)
+    last_index = min(last_index, head.head_index)
+    try:
+        last = repository.find_object(index=last_index, head=head)  # it may be a skip
+    except DamagedRepositoryError:
+        last, _ = _find_start_object(repository, last_index, head)
     log_objects = repository.iterate_objects(previous, last.sequence)
     deque(_iterate_segments(repository, log_objects, previous.head_index if previous else 0), maxlen=0)
 

@@ -416,6 +416,21 @@ def test_backup_that_ends_among_pruned_rounds_leads_to_the_recreated_repository(
         cluster.restore_backup(backup_directory, "--fork", "--recovery-key", cluster.root / "recovery.key")
 
 
+def test_early_backup_leads_to_a_successor_that_has_only_the_copied_history(cluster):
+    """recreated-4."""
+    backup_directory, old_url = cluster.create_backup(), cluster.repository_url
+    cluster.commit_rounds(60)
+    assert cluster.prune_archive()
+    cluster.move_repository("new")
+    cluster.copy_history()
+    cluster.enrol_device("b")
+    shutil.rmtree(cluster.root / "new/snapshots")
+    for path in sorted(Path(old_url).glob("log/*/*/*"))[2:]:
+        path.write_bytes(path.read_bytes()[:-1])
+    with pytest.raises(InputError, match="restore from that URL"):
+        cluster.restore_backup(backup_directory, "--fork", "--recovery-key", cluster.root / "recovery.key")
+
+
 def test_older_backup_is_forked_if_the_recreated_repository_is_damaged(cluster):
     """recreated-2."""
     backup_directory = recreate_repository(cluster)
