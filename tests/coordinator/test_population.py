@@ -268,3 +268,20 @@ def test_population_of_a_pilot_halves_in_an_hour(usual_count):
             [Candidate(i, round_index, version, bytes(8), gradient) for i in range(1, agent_count + 1)]
         )
     assert read_forecast(coordinator.archive).population == pytest.approx(usual_count * 0.5**0.5, abs=2.5)
+
+
+@pytest.mark.parametrize("remaining_count", [15, 19])
+@pytest.mark.parametrize("first_slow_round", [0, 30])
+def test_slow_agents_that_left_before_the_first_count_cause_no_pause(remaining_count, first_slow_round):
+    """learner-11. The fleet never had its usual size, and its rows are slow from `first_slow_round`."""
+    options = {"min_window_rounds": 1, "max_window_rounds": 1, "max_version_lag": 60}
+    coordinator = Coordinator(1, min_active_agents=50, min_accepted_count=5, **options)
+    gradient, is_committed = coordinator.clients[0].create_submission().gradients[0], []
+    for round_index in range(120):
+        base_version = max(coordinator.state.version - 10 * (round_index >= first_slow_round), 0)
+        indexes = range(1, (40 if round_index < 8 else remaining_count) + 1)
+        body = coordinator.close_round(
+            [Candidate(i, round_index, base_version, bytes(8), gradient) for i in indexes]
+        )
+        is_committed.append(body.step is not None)
+    assert all(is_committed[25:])

@@ -201,11 +201,15 @@ def _count_decided_rows_per_window(committed: CommittedState) -> float:
     return row_count / len(windows)
 
 
-def _estimate_slow_population(committed: CommittedState, forecast: Forecast) -> int:
+def _estimate_slow_population(
+    committed: CommittedState, forecast: Forecast, recent_count: int, is_first_count: bool
+) -> int:
     """Count the distinct agents of many windows if most rows are older than a window. Otherwise return 0.
 
     Slow agents skip windows, and adversaries need not, so a fifth of one window's agents is too low a bound.
     Adversaries can rotate identities, so the result is at most the usual count or the current population.
+    Departed agents count too, so it neither starts nor rises so far above `recent_count` that no later count
+    is trusted. That pause would never end.
     """
     state, first_round = committed.state, max(committed.state.round_index - _SLOW_ROW_SEARCH_ROUNDS, 0)
     delay_rounds = max(state.window.round_count, _MIN_SKIPPING_DELAY_ROUNDS)
@@ -214,9 +218,12 @@ def _estimate_slow_population(committed: CommittedState, forecast: Forecast) -> 
     agent_count = len(find_agents_in_rounds(committed, first_round, state.round_index))
     max_population = max(state.config.min_active_agents, forecast.population)
     population = min(int(agent_count / MIN_PARTICIPATION), max_population)
+    max_plausible_count = int(recent_count / _OUTAGE_ONLINE_FRACTION)
+    population = min(population, max(max_plausible_count, 0 if is_first_count else forecast.population))
     first_step = next(body.step for body in committed.iterate_rounds(first_round) if body.step)
     # The slowest agents of a new fleet have had no row yet.
-    return max(population, forecast.population) if first_step.version == 1 else population
+    is_arriving = first_step.version == 1 and (agent_count <= max_plausible_count or not is_first_count)
+    return max(population, forecast.population) if is_arriving else population
 
 
 def _update_population(
@@ -250,7 +257,10 @@ def _update_population(
         reference_rounds = (state.windows[0].first_round, state.round_index + 1)
     population = max(active_count, min(forecast.population, lowest_population))
     if population < max(config.min_active_agents, forecast.population):
-        population = max(population, _estimate_slow_population(committed, forecast))
+        is_first_count = not decayed_population
+        population = max(
+            population, _estimate_slow_population(committed, forecast, recent_count, is_first_count)
+        )
     shrinking_seconds = (state.round_index + 1 - reference_rounds[1]) * config.round_seconds
     if not is_count_trusted and reference_rounds[1] and shrinking_seconds <= _MAX_CUT_OFF_SECONDS:
         population = max(population, config.min_active_agents)  # undoes the fall at the start of the cut-off
