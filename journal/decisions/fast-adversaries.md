@@ -52,8 +52,9 @@ These ran with the votes' share, which is the same in such pilots to within 0.03
 - An honest slow pilot commits up to 14% fewer rounds. In the others, a fifth of its devices could have been half of the rows.
 - A slow fleet that is well below `min_active_agents` keeps that bound for 60 rounds after its first version.
 - Adversaries who declare new versions can make a fleet near the limit of 4 rounds count as fast. With a delay of 40 s, 9 of 92 versions had one hostile row more than the bound.
-- In a slow fleet, adversaries who rotate identities can keep the population at `min_active_agents`. A fleet below 40% of that setting then pauses. This was not run.
-- A fleet with under half of its slots used takes no step while its simulator is overruled.
+- In a slow fleet, adversaries who rotate identities can keep the population at `min_active_agents`. A fleet below 40% of that setting then pauses. A model tester showed that: [learner-13](../bugs/learning/learner-13-small-slow-fleet-pauses.md).
+- A fleet with under half of its slots used takes no step while its simulator is overruled: [learner-12](../bugs/learning/learner-12-shrunken-slow-pilot-takes-no-step.md).
+- The first version of this rule paused a shrinking pilot for good: [learner-11](../bugs/learning/learner-11-departed-devices-raise-the-population.md). After that fix, seeds 9312 and 9314 had the same gains and versions.
 
 ## margin-5 on slow links: what failed
 

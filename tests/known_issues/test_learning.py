@@ -40,3 +40,17 @@ def test_inventory_keeps_the_margin_at_full_size():
     )
     baseline = honest.thermostat_return
     assert attacked.final_return - baseline >= 0.95 * (honest.final_return - baseline)
+
+
+@pytest.mark.slow
+@pytest.mark.timeout(2400)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="minority-1: a fifth outvotes the rarest group")
+def test_attacked_group_of_year_keeps_nine_tenths_of_its_gain():
+    overrides = ["seed=9601", "hours=0.417", "policy.hidden_sizes=[64, 64]"]
+    overrides.append("evaluation.checked_building_count=1")
+    gains = []
+    for attack in ("graded_minority", "none"):
+        scenario = load_scenario(SCENARIO_DIRECTORY / "year.toml", [*overrides, f"fleet.attack={attack}"])
+        groups = {group.group: group for group in simulate_scenario(scenario, 1).report.groups}
+        gains.append(groups["night_workshop"].final_return - groups["night_workshop"].thermostat_return)
+    assert gains[0] >= 0.9 * gains[1]

@@ -6,6 +6,7 @@ from fleetgrad.simulation.runner import simulate_scenario
 from tests.agent.harness import SMALL_SPEC, Controller, World
 from tests.agent.test_outage import list_submission_times, run_until_before_slot
 from tests.coordinator.test_cohorts import create_fleet
+from tests.learning.test_confirmed_steps import ICE_STORE_PATH
 from tests.simulation.test_slow_fleet import list_commit_flags
 
 
@@ -58,3 +59,16 @@ def test_sampled_fleet_that_falls_to_a_third_commits_most_rounds():
 def test_fleet_on_600_second_links_commits_most_rounds_after_an_outage():
     outage = "replica_outages=[{start_hours=1, duration_seconds=600}]"
     assert sum(list_commit_flags("hours=1.55", outage)[145:185]) >= 32
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learner-13: slower devices may still arrive")
+def test_new_slow_fleet_far_below_min_active_agents_commits_most_rounds_of_its_first_hour():
+    overrides = ["seed=8131", "hours=1", "fleet.online_count=45", "fleet.enrolled_count=400"]
+    overrides += ["coordinator.min_active_agents=120", "coordinator.min_accepted_count=8"]
+    overrides += [
+        "environment.name=tests.learning.missing_effects:KilnTask",
+        "environment.options.is_oracle=true",
+    ]
+    overrides.append("fleet.link_options={min_delay_seconds=150, max_delay_seconds=250}")
+    assert simulate_scenario(load_scenario(ICE_STORE_PATH, overrides), 1).report.committed_versions > 75

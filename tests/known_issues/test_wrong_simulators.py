@@ -76,3 +76,16 @@ def test_attacked_fleet_on_slow_links_is_above_version_0_at_hour_1():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="learner-4 (0.8.0): two rows run no controls")
 def test_two_honest_devices_do_not_overrule_a_right_simulator():
     assert measure_small_pilots_correction(2, seed=9324) < 0.2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="learner-12: every round may be 40% hostile")
+def test_slow_pilot_that_lost_half_of_its_devices_learns_with_an_overruled_simulator():
+    overrides = ["hours=2", "seed=8105", "fleet.online_count=60", "fleet.enrolled_count=180"]
+    overrides += ["environment.name=tests.learning.missing_effects:KilnTask", "fleet.adversary_fraction=0"]
+    overrides += [
+        "fleet.link_options.min_delay_seconds=200",
+        "fleet.availability_options.mean_session_hours=0.5",
+    ]
+    overrides.append("fleet.network_outages=[{start_hours=0.3, ramp_hours=0.5, fraction=0.5}]")
+    report = simulate("ice_store", *overrides)
+    assert report.final_return > report.curve[0].mean_return + 0.5

@@ -201,28 +201,33 @@ def _count_decided_rows_per_window(committed: CommittedState) -> float:
     return row_count / len(windows)
 
 
-def _estimate_slow_population(
-    committed: CommittedState, forecast: Forecast, recent_count: int, is_first_count: bool
-) -> int:
+def _count_slow_agents(committed: CommittedState) -> int:
     """Count the distinct agents of many windows if most rows are older than a window. Otherwise return 0.
 
     Slow agents skip windows, and adversaries need not, so a fifth of one window's agents is too low a bound.
-    Adversaries can rotate identities, so the result is at most the usual count or the current population.
-    Departed agents count too, so it neither starts nor rises so far above `recent_count` that no later count
-    is trusted. That pause would never end.
     """
     state, first_round = committed.state, max(committed.state.round_index - _SLOW_ROW_SEARCH_ROUNDS, 0)
     delay_rounds = max(state.window.round_count, _MIN_SKIPPING_DELAY_ROUNDS)
     if not are_most_rows_slow(committed, delay_rounds, _SLOW_ROW_SEARCH_ROUNDS):
         return 0
-    agent_count = len(find_agents_in_rounds(committed, first_round, state.round_index))
+    return len(find_agents_in_rounds(committed, first_round, state.round_index))
+
+
+def _estimate_slow_population(
+    committed: CommittedState, forecast: Forecast, slow_count: int, recent_count: int, is_first_count: bool
+) -> int:
+    """`slow_count` includes departed agents and rotating identities, so `recent_count` limits a rise.
+
+    No later count would be trusted against a much higher population, and that pause would never end.
+    """
+    state, max_count = committed.state, recent_count / _OUTAGE_ONLINE_FRACTION
     max_population = max(state.config.min_active_agents, forecast.population)
-    population = min(int(agent_count / MIN_PARTICIPATION), max_population)
-    max_plausible_count = int(recent_count / _OUTAGE_ONLINE_FRACTION)
-    population = min(population, max(max_plausible_count, 0 if is_first_count else forecast.population))
-    first_step = next(body.step for body in committed.iterate_rounds(first_round) if body.step)
+    max_population = min(max_population, max(int(max_count), 0 if is_first_count else forecast.population))
+    population = min(int(slow_count / MIN_PARTICIPATION), max_population)
+    rounds = committed.iterate_rounds(max(state.round_index - _SLOW_ROW_SEARCH_ROUNDS, 0))
+    first_step = next(body.step for body in rounds if body.step)
     # The slowest agents of a new fleet have had no row yet.
-    is_arriving = first_step.version == 1 and (agent_count <= max_plausible_count or not is_first_count)
+    is_arriving = first_step.version == 1 and (slow_count <= max_count or not is_first_count)
     return max(population, forecast.population) if is_arriving else population
 
 
@@ -233,6 +238,8 @@ def _update_population(
     window_seconds = state.window.round_count * config.round_seconds
     min_population = math.ceil(MIN_POPULATION_FRACTION * config.min_active_agents)
     arrival_seconds, decayed_population = forecast.arrival_seconds, 0.0
+    is_count_low = active_count < max(config.min_active_agents, forecast.population)
+    slow_count = _count_slow_agents(committed) if is_count_low else 0
     if arrival_seconds < ARRIVAL_SECONDS:
         arrival_seconds = arrival_seconds + window_seconds if active_count > min_population else 0.0
     is_count_trusted = arrival_seconds >= ARRIVAL_SECONDS
@@ -240,6 +247,8 @@ def _update_population(
     if forecast.arrival_seconds >= ARRIVAL_SECONDS or (is_count_trusted and forecast.reference_rounds[1]):
         # Only a count in which honest agents outnumber the assumed adversaries may lower that assumption.
         decided_count = min(active_count, _count_decided_rows_per_window(committed))
+        if slow_count < MIN_PARTICIPATION * forecast.population:  # a slow fleet has shrunk
+            decided_count = max(decided_count, slow_count)
         is_count_trusted = decided_count > 2 * config.max_adversary_fraction * forecast.population
         decayed_population = forecast.population * 0.5 ** (window_seconds / HALF_LIFE_SECONDS)
         # The dither makes the rounding unbiased. A pilot would otherwise lose one agent in every window.
@@ -256,11 +265,12 @@ def _update_population(
     if active_count >= MIN_PARTICIPATION * config.min_active_agents and has_decided_rows:
         reference_rounds = (state.windows[0].first_round, state.round_index + 1)
     population = max(active_count, min(forecast.population, lowest_population))
-    if population < max(config.min_active_agents, forecast.population):
+    if slow_count:
         is_first_count = not decayed_population
-        population = max(
-            population, _estimate_slow_population(committed, forecast, recent_count, is_first_count)
+        slow_population = _estimate_slow_population(
+            committed, forecast, slow_count, recent_count, is_first_count
         )
+        population = max(population, slow_population)
     shrinking_seconds = (state.round_index + 1 - reference_rounds[1]) * config.round_seconds
     if not is_count_trusted and reference_rounds[1] and shrinking_seconds <= _MAX_CUT_OFF_SECONDS:
         population = max(population, config.min_active_agents)  # undoes the fall at the start of the cut-off
