@@ -153,7 +153,7 @@ From the takeover on, the replicas' data was on a loop device, so that a power l
 **What breaks first** is the first contact of a device with a worker, whenever millions make one at once.
 
 - **scale-3 remains.** The exit of a stop during a revocation improved a little, from 6 to 9 s to about 4 without my error. `CATCHING_UP` did not: it came mostly from the replica with 2.4 cores of steal, and from every replica during an enrolment.
-  The time after a restore was worse than before: an overload of 150 s. No core was idle, the gateways got 2.5 to 3 of the 5 that they wanted, and the two replicas that I checked each dropped over 1,000,000 first contacts. Timeouts then multiplied the load by eight. The runs are not comparable, because these devices also downloaded, and the disks differed.
+  The time after a restore was worse than before: an overload of 150 s. No core was idle, the gateways got 2.5 to 3 of the 5 that they wanted, and the two replicas that I checked each dropped over 1,000,000 first contacts. Timeouts then multiplied the load by eight. The runs are not comparable, because the disks differed. [A later run](release-audit-third-round.md#limits-of-this-run) found that these devices did not download after the restore.
 - **The table of session keys stays mostly empty under load.** Its deriver pauses while a worker is over 20% busy, which a worker with 3,000,000 online mostly was. 13 minutes after the enrolment, the tables had 31% to 63% of the keys, and 10 minutes after the restore 23% to 44%. So most first contacts of both storms cost an X25519 exchange.
 - **In a storm, three replicas admit 25,000 to 38,000 devices a second,** with all gateways busy, so 3,000,000 need at least 80 s. The generator offered four times what they answered.
   **After the first minute, the devices' backoff is the limit.** Without a round trip, a device's timeouts are 4, 12, 36 and 108 s, and only the short backoff between them has jitter. The devices returned in waves, and the replicas served no new device from 50 to 60 s and from 90 to 180 s.

@@ -29,3 +29,5 @@ No `CATCHING_UP` was reproduced: in three revocations of 125,000 to 219,000 devi
 **Second attempt,** after the third cluster's overload of 150 s: see [the decision](../../decisions/overload.md). The scheduled verification now runs in a child process, and a gateway admits the newest first contacts, behind its answers.
 At a reduced size, the median fetch of the worst 10 s fell from between 1.0 and 4.2 s to between 0.36 and 0.53 s. A restore still starts without session keys. I did not run bulk writes, so their `CATCHING_UP` remains.
 The tests are those of [scale-4](scale-4-storm-with-a-site-lost.md), and `test_scheduled_verification_of_a_large_archive_runs_outside_the_archiver` in tests/server/test_verification_cancellation.py.
+
+**At full size,** [with those changes](../../decisions/release-audit-third-round.md#the-full-size), the first minute's median was 0.26 s after a power loss, and 0.15 s after a restore with a shorter outage. Commands by label took up to 143 s.

@@ -12,3 +12,5 @@ The gateways also admitted the oldest first contacts, whose devices had left, an
 
 **Tests.** `test_newest_first_contacts_are_admitted_first` and `test_first_contacts_wait_for_confirmed_requests_until_a_timeout` in tests/server/test_gateway_service.py, and `test_derivation_continues_only_while_the_worker_has_spare_time` in tests/server/test_key_table.py.
 `test_new_agent_tries_five_replicas_within_100_seconds` in tests/known_issues/test_availability.py is expected to fail.
+
+**At full size,** [with those changes](../../decisions/release-audit-third-round.md#the-full-size), 63% were served in 180 s and 87% in 230 s, about as before. The p99 of the answered fetches fell from 8.9 to 1.1 s.
