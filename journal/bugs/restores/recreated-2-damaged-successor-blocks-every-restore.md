@@ -12,4 +12,7 @@ An intact snapshot at or after the entry now suffices. `test_backup_that_ends_am
 Another tester found recreated-4: the check still failed at a skip that only the copied history covers. It now reads that history.
 `test_early_backup_leads_to_a_successor_that_has_only_the_copied_history` failed without that.
 
+A further tester found recreated-5: a snapshot whose history is not copied cannot start a cluster by itself, so the check also reads the entry after it. That tester wrote the fix and its test, which failed without it, and ran it on real clusters.
+**recreated-6 is open,** with an expected failure: a fork of that repository itself fails. With the first error removed, the fork started, but its learner exited repeatedly, because it needs pruned rounds.
+
 **Test.** `test_older_backup_is_forked_if_the_recreated_repository_is_damaged` failed without the fix, and the tester's script now forks.

@@ -14,6 +14,7 @@ from fleetgrad.repository.snapshots import (
     COMPLETED_SKIP_PREFIX,
     HISTORY_PREFIX,
     SNAPSHOT_PREFIX,
+    find_incomplete_skip,
     format_index_key,
     iterate_parts,
     list_indexes,
@@ -129,7 +130,9 @@ def verify_log_prefix(repository: Repository, last_index: int, head: LogObject |
         with contextlib.suppress(DamagedRepositoryError):
             deque(iterate_parts(repository, index), maxlen=0)
             previous, _ = _find_start_object(repository, index, head)
-            if index >= last_index:
+            if find_incomplete_skip(repository) >= index:  # a cluster cannot start from this snapshot alone
+                last_index = max(last_index, index + 1)
+            elif index >= last_index:
                 return
             break
     last_index = min(last_index, head.head_index)

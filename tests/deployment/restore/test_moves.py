@@ -7,7 +7,7 @@ import pytest
 
 from fleetgrad.deployment.restore.source_log import SourceLog
 from fleetgrad.deployment.restore.staging import StagedRestore
-from fleetgrad.errors import InputError, UnconfirmedChangeError
+from fleetgrad.errors import FleetgradError, InputError, UnconfirmedChangeError
 from fleetgrad.repository.errors import FencedError, RepositoryError, UnreachableRepositoryError
 from fleetgrad.repository.stores import DirectoryStore
 from fleetgrad.server.admin import api
@@ -494,3 +494,28 @@ def test_only_a_fork_restores_a_copied_history_with_a_missing_partition(cluster)
         cluster.take_over()
     assert "is missing, because" in cluster.restore_repository("--fork")["warning"]
     assert sorted(cluster.read_state()[0]) == ["a"]
+
+
+def test_early_backup_is_forked_if_the_recreated_repository_ends_at_its_snapshot(cluster):
+    """recreated-5."""
+    backup_directory = cluster.create_backup()
+    cluster.commit_rounds(60)
+    assert cluster.prune_archive()
+    shutil.rmtree(cluster.repository_url)
+    cluster.move_repository(Path(cluster.repository_url), "--abandon-current")
+    cluster.enrol_device("b")
+    path = sorted(Path(cluster.repository_url).glob("log/*/*/*"))[2]
+    path.write_bytes(path.read_bytes()[:-1])
+    cluster.restore_backup(backup_directory, "--fork", "--recovery-key", cluster.root / "recovery.key")
+
+
+@pytest.mark.xfail(strict=True, raises=FleetgradError, reason="recreated-6: the fork needs a pruned entry")
+def test_recreated_repository_that_ends_at_its_snapshot_is_forked(cluster):
+    cluster.commit_rounds(60)
+    assert cluster.prune_archive()
+    shutil.rmtree(cluster.repository_url)
+    cluster.move_repository(Path(cluster.repository_url), "--abandon-current")
+    cluster.enrol_device("b")
+    path = sorted(Path(cluster.repository_url).glob("log/*/*/*"))[2]
+    path.write_bytes(path.read_bytes()[:-1])
+    cluster.restore_repository("--fork")
