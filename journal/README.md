@@ -67,6 +67,8 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [enrolment-file-labels](decisions/enrolment-file-labels.md): An enrolment file lost labels
 - [estimator-and-network](decisions/estimator-and-network.md): The estimator, the network and the block basis
 - [etcd-stalls](decisions/etcd-stalls.md): Stalls that reported `ready`, and valid logs that were deleted
+- [explicit-observation-scaling](decisions/explicit-observation-scaling.md): Firmware must state who scales the observations
+- [fast-adversaries](decisions/fast-adversaries.md): The bound counts devices, and a sparse round takes no majority step
 - [fault-testing](decisions/fault-testing.md): Checking the promises under faults
 - [fedpg-br-baseline](decisions/fedpg-br-baseline.md): The FedPG-BR baseline: how strong can it be made?
 - [fetch-cost](decisions/fetch-cost.md): The cost of a fetch that misses the cache
@@ -116,6 +118,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [operator-campaign](decisions/operator-campaign.md): A seeded campaign of operators' commands, checked by the audit's checker
 - [operator-roles](decisions/operator-roles.md): An operator is a self-signed certificate in the log, and every endpoint declares its role
 - [outages](decisions/outages.md): The first version after an outage
+- [overload](decisions/overload.md): An overloaded gateway admits the newest first contacts, and finishes its answers first
 - [past-measurements](decisions/past-measurements.md): Measurements before the final code of 0.8.0
 - [pathwise-gradients](decisions/pathwise-gradients.md): Pathwise gradients and shared seeds
 - [pauses-that-prolong-themselves](decisions/pauses-that-prolong-themselves.md): Keep a pause from prolonging itself
@@ -134,8 +137,10 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [refinement-in-all-buildings](decisions/refinement-in-all-buildings.md): Refine the policy's day in every building, with a doubled peak price
 - [refinement](decisions/refinement.md): Refining the policy's day in each home
 - [release-audit-0.8.0](decisions/release-audit-0.8.0.md): The audit of release 0.8.0 checks clients and operators against one timeline of the log
+- [release-audit-third-round](decisions/release-audit-third-round.md): The audit of release 0.9.0 on separate machines
 - [release-audit](decisions/release-audit.md): The audit of release 0.5.0
 - [release-checks-0.8.0](decisions/release-checks-0.8.0.md): Checks of release 0.8.0's installation, upgrade and earlier bugs
+- [release-checks-third-round](decisions/release-checks-third-round.md): Checks of release 0.9.0's installation and earlier bugs
 - [remembering-colluders](decisions/remembering-colluders.md): Remembering colluders
 - [repository-moves](decisions/repository-moves.md): A move closes the old repository before the new one gets its entry, and a restore follows the log
 - [repository](decisions/repository.md): The log is stored in one create-if-absent sequence, and names its own repository
@@ -187,6 +192,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 - [verified-reads](decisions/verified-reads.md): Verifying each read of the archive
 - [version-0-from-the-simulator](decisions/version-0-from-the-simulator.md): Build version 0 and the default scaling from the simulator's description
 - [wait-for-one-command](decisions/wait-for-one-command.md): `--wait` concerns one command
+- [wait-needs-evidence](decisions/wait-needs-evidence.md): A wait omits a device only on evidence
 - [where-the-time-goes](decisions/where-the-time-goes.md): Measure where the time goes at full size, and load the cluster until it breaks
 - [winter](decisions/winter.md): Heating days of `homes.toml`
 
@@ -289,6 +295,8 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [listed-16](bugs/c-client/listed-16-0.8.0-lease-without-stable-policy.md),
 [marker-1](bugs/c-client/marker-1-paused-c-fetch-ignores-queued-stop.md),
 [marker-2](bugs/c-client/marker-2-sigterm-discards-complete-c-fetch.md),
+[service-ro-1](bugs/c-client/service-ro-1-service-exits-on-a-read-only-disk.md),
+[service-ro-2](bugs/c-client/service-ro-2-fetch-cannot-find-the-service.md),
 [signal-1](bugs/c-client/signal-1-request-loop-as-pid-1.md),
 [signal-2](bugs/c-client/signal-2-queued-stop-unread.md),
 [signal-3](bugs/c-client/signal-3-pause-extends-wait.md),
@@ -333,6 +341,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [runbook-1](bugs/commands/runbook-1-0.8.0-replacement-after-a-restore-is-refused.md),
 [scale-2](bugs/commands/scale-2-0.8.0-rollout-commands-slowed-an-enrolment.md),
 [scale-2](bugs/commands/scale-2-large-rollback.md),
+[sigint-1](bugs/commands/sigint-1-interrupt-arrives-twice.md),
 [stop-1](bugs/commands/stop-1-0.8.0-new-spelling-escapes.md),
 [stop-8](bugs/commands/stop-8-0.8.0-unused-spelling-ramp.md),
 [storage-1](bugs/commands/storage-1-0.8.0-hung-repository-blocks-stop.md),
@@ -353,6 +362,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 
 [actor-1](bugs/controller/actor-1-outdated-control-state.md),
 [batch-1](bugs/controller/batch-1-failing-stat-counts-as-deleted.md),
+[batch-2](bugs/controller/batch-2-unmounted-volume-counts-as-deleted.md),
 [client-4a](bugs/controller/client-4a-frozen-disk-blocks-setpoints.md),
 [controller-1](bugs/controller/controller-1-restart-starts-opposite-equipment.md),
 [controller-2](bugs/controller/controller-2-switch-changes-mode-of-day.md),
@@ -381,15 +391,18 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [fork-1](bugs/controller/fork-1-upgrade-reverses-override-at-idle-setpoint.md),
 [override-1](bugs/controller/override-1-0.8.0-damaged-control-state.md),
 [override-1](bugs/controller/override-1-long-override-changes-to-idle-setpoint.md),
+[pickle-1](bugs/controller/pickle-1-controller-cannot-be-pickled.md),
 [recorded-21](bugs/controller/recorded-21-fault-checks-err.md),
 [recorded-22](bugs/controller/recorded-22-recovery-starts-the-heater.md),
 [t-clients-3](bugs/controller/t-clients-3-unscaled-observations.md),
 [t-devices-1](bugs/controller/t-devices-1-guess-of-the-scaling.md),
 [thermostat-1](bugs/controller/thermostat-1-upgrade-reverses-override-after-gap.md),
+[unreadable-1](bugs/controller/unreadable-1-controller-exits-at-its-start.md),
 [variant-2](bugs/controller/variant-2-setback-hold-keeps-old-season.md)
 
 ### files
 
+[account-1](bugs/files/account-1-account-ends-at-a-space.md),
 [admin-6](bugs/files/admin-6-misread-names-and-labels.md),
 [caption-1](bugs/files/caption-1-levy-in-title-refused.md),
 [caption-2](bugs/files/caption-2-tariff-class-refused.md),
@@ -417,6 +430,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [latency-1](bugs/files/latency-1-tariff-letter-read-as-cents.md),
 [latency-2](bugs/files/latency-2-currency-column-discards-subunit.md),
 [latency-3](bugs/files/latency-3-note-gives-the-unit.md),
+[listed-5](bugs/files/listed-5-0.8.0-free-text-cancels-an-event.md),
 [listing-2](bugs/files/listing-2-more-spellings-ignored.md),
 [manual-3](bugs/files/manual-3-ignored-file-statements.md),
 [median-2](bugs/files/median-2-pence-per-unit-ignored.md),
@@ -435,6 +449,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [preamble-4](bugs/files/preamble-4-tariff-class-refused.md),
 [preamble-5](bugs/files/preamble-5-included-levies-refused.md),
 [preamble-6](bugs/files/preamble-6-power-after-name-ignored.md),
+[preamble-7](bugs/files/preamble-7-units-in-titles.md),
 [report-5](bugs/files/report-5-0.8.0-ungrouped-revisions.md),
 [reports-1](bugs/files/reports-1-export-column-added.md),
 [reports-8](bugs/files/reports-8-file-misreads.md),
@@ -446,6 +461,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [skew-2](bugs/files/skew-2-title-unit-dropped.md),
 [skew-4](bugs/files/skew-4-0.8.0-title-contradicts-assumed-unit.md),
 [skew-4](bugs/files/skew-4-unknown-title-units.md),
+[subunit-1](bugs/files/subunit-1-cents-read-as-the-currency.md),
 [t-stops-2](bugs/files/t-stops-2-hour-ending-events.md),
 [tally-1](bugs/files/tally-1-unit-of-a-standing-charge.md),
 [tally-2](bugs/files/tally-2-export-after-underscore.md),
@@ -506,6 +522,9 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [learner-8](bugs/learning/learner-8-controls-exceed-the-step-timeout.md),
 [learner-9](bugs/learning/learner-9-return-on-ordinary-links.md),
 [learner-10](bugs/learning/learner-10-fifth-of-a-slow-pilot-overrules.md),
+[learner-11](bugs/learning/learner-11-departed-devices-raise-the-population.md),
+[learner-12](bugs/learning/learner-12-shrunken-slow-pilot-takes-no-step.md),
+[learner-13](bugs/learning/learner-13-small-slow-fleet-pauses.md),
 [learning-2](bugs/learning/learning-2-0.8.0-refused-rows-calibrate.md),
 [learning-2](bugs/learning/learning-2-cached-environment-error.md),
 [learning-3](bugs/learning/learning-3-0.8.0-infinite-limit.md),
@@ -534,6 +553,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [recorded-29](bugs/learning/recorded-29-catch-up-and-matrix-limits.md),
 [recorded-35](bugs/learning/recorded-35-gaps-in-the-proof.md),
 [recorded-36](bugs/learning/recorded-36-thin-margin-on-buildings.md),
+[review-15](bugs/learning/review-15-0.8.0-hostile-majority-is-followed.md),
 [variant-7](bugs/learning/variant-7-discrete-lag.md),
 [votes-1](bugs/learning/votes-1-vote-weights-cause-rollbacks.md),
 [votes-2](bugs/learning/votes-2-off-center-fleet-is-rolled-back.md),
@@ -630,6 +650,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [scale-3](bugs/replicas/scale-3-0.8.0-bulk-work-slows-devices.md),
 [scale-3](bugs/replicas/scale-3-copy-of-a-peers-disk.md),
 [scale-4](bugs/replicas/scale-4-storm-with-a-site-lost.md),
+[scrub-child-1](bugs/replicas/scrub-child-1-stopped-verification-hides-damage.md),
 [segment-1](bugs/replicas/segment-1-failed-listing-stops-a-member.md),
 [segment-2](bugs/replicas/segment-2-unreadable-segment-keeps-voting.md),
 [sequence-1](bugs/replicas/sequence-1-misuse-exhausts-sequence-numbers.md),
@@ -668,6 +689,9 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [manual-1](bugs/reports/manual-1-shed-load-counts-as-missing.md),
 [manual-5](bugs/reports/manual-5-later-command-changes-report.md),
 [manual-6](bugs/reports/manual-6-share-copy-hides-exclusion.md),
+[peak-1](bugs/reports/peak-1-gap-selects-the-peak.md),
+[peak-2](bugs/reports/peak-2-stop-moves-the-peak.md),
+[peak-3](bugs/reports/peak-3-usual-power-includes-the-peak.md),
 [pilot-3](bugs/reports/pilot-3-large-meters-with-full-share.md),
 [pilot-6](bugs/reports/pilot-6-corrected-event-still-counts.md),
 [recheck-1](bugs/reports/recheck-1-excluded-meters-return.md),
@@ -737,9 +761,12 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [epoch-5](bugs/restores/epoch-5-omitted-pilot-and-server-key.md),
 [epoch-6](bugs/restores/epoch-6-killed-restore-lacks-trial-mark.md),
 [epoch-7](bugs/restores/epoch-7-unrelated-cluster-at-source-path.md),
+[fenced-1](bugs/restores/fenced-1-fenced-cluster-extends-backup.md),
+[fenced-2](bugs/restores/fenced-2-backup-before-the-fence-is-found.md),
 [fork-3](bugs/restores/fork-3-0.8.0-takeover-omits-fork.md),
 [fork-3](bugs/restores/fork-3-restored-copy-leaves-no-record.md),
 [fork-record-1](bugs/restores/fork-record-1-damaged-record-hides-forks.md),
+[fork-record-2](bugs/restores/fork-record-2-changed-url-passes-verification.md),
 [last-2](bugs/restores/last-2-message-ends-current-exclusion.md),
 [leads-1](bugs/restores/leads-1-0.8.0-large-rollback-needs-repository.md),
 [leads-2](bugs/restores/leads-2-0.8.0-new-disk-stops-devices.md),
@@ -748,6 +775,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [leads-7](bugs/restores/leads-7-0.8.0-rehearsal-fails-verification.md),
 [listed-1](bugs/restores/listed-1-0.8.0-default-retention.md),
 [listed-4](bugs/restores/listed-4-0.8.0-forks-repeat-version.md),
+[listed-8](bugs/restores/listed-8-0.8.0-unsealed-server-key.md),
 [manual-2](bugs/restores/manual-2-restore-resets-baseline.md),
 [manual-4](bugs/restores/manual-4-second-restore-history.md),
 [members-4](bugs/restores/members-4-0.8.0-backup-over-a-slow-link.md),
@@ -772,10 +800,14 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [outside-13](bugs/restores/outside-13-0.8.0-minor-store-faults.md),
 [pilot-1](bugs/restores/pilot-1-reused-path-hides-receipts.md),
 [pilot-5](bugs/restores/pilot-5-partial-exclusion-outlives-original.md),
+[prefix-1](bugs/restores/prefix-1-takeover-continues-a-damaged-repository.md),
+[pruned-fork-1](bugs/restores/pruned-fork-1-lost-rounds.md),
 [reading-4](bugs/restores/reading-4-rollout-receipt.md),
 [reading-7](bugs/restores/reading-7-silent-backup.md),
 [recorded-8a](bugs/restores/recorded-8a-read-only-disk-forgets-revocation.md),
 [recorded-14](bugs/restores/recorded-14-gaps-in-the-check-for-an-original.md),
+[recreated-1](bugs/restores/recreated-1-fork-beside-a-recreated-repository.md),
+[recreated-2](bugs/restores/recreated-2-damaged-successor-blocks-every-restore.md),
 [repeat-4](bugs/restores/repeat-4-second-restore-loses-moved-receipts.md),
 [repeat-5](bugs/restores/repeat-5-renamed-restored-cluster.md),
 [replay-1](bugs/restores/replay-1-repeated-change-refused.md),
@@ -811,6 +843,8 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [skip-1](bugs/restores/skip-1-abandoned-epoch-without-record.md),
 [skip-2](bugs/restores/skip-2-abandoned-epoch-hides-missed-change.md),
 [skip-3](bugs/restores/skip-3-generated-chain-accepts-lost-rollout.md),
+[snapshot-1](bugs/restores/snapshot-1-moved-repository-needs-its-snapshot.md),
+[steps-1](bugs/restores/steps-1-retention-survives-the-upgrade.md),
 [storage-2](bugs/restores/storage-2-0.8.0-longer-rounds-prune.md),
 [t-losses-1](bugs/restores/t-losses-1-fork-from-before-a-move.md),
 [t-losses-2](bugs/restores/t-losses-2-fork-with-a-new-key-hides-pruned-rounds.md),
@@ -864,9 +898,11 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [bound-3](bugs/rounds/bound-3-0.8.0-early-rotation-change.md),
 [bound-3](bugs/rounds/bound-3-pauses-on-slow-links.md),
 [bound-4](bugs/rounds/bound-4-filtered-rows-delay-versions.md),
+[bound-5](bugs/rounds/bound-5-pilots-population-halves-in-minutes.md),
 [cluster-3](bugs/rounds/cluster-3-unknown-ids-drop-first-request.md),
 [core-3](bugs/rounds/core-3-label-change-resets-replay-window.md),
 [core-7](bugs/rounds/core-7-writes-starve-rounds.md),
+[halfway-2](bugs/rounds/halfway-2-submission-decided-twice.md),
 [learning-1](bugs/rounds/learning-1-chosen-slots.md),
 [learning-4](bugs/rounds/learning-4-filtered-newcomers.md),
 [learning-6](bugs/rounds/learning-6-sequence-recovery-stalls-gateway.md),
@@ -918,6 +954,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [dashboard-8](bugs/stop-counts/dashboard-8-0.8.0-rollback-timed-from-ramp.md),
 [followup-1](bugs/stop-counts/followup-1-delayed-fetch-hides-device.md),
 [full-2](bugs/stop-counts/full-2-0.8.0-acknowledgement-loop.md),
+[halfway-1](bugs/stop-counts/halfway-1-entry-applied-twice.md),
 [ledger-2](bugs/stop-counts/ledger-2-saved-clock-sample-counts-expired-leases.md),
 [limits-2](bugs/stop-counts/limits-2-0.8.0-wait-counts-earlier-stop.md),
 [limits-3](bugs/stop-counts/limits-3-0.8.0-wait-counts-offline-devices.md),
@@ -933,6 +970,7 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [review-8](bugs/stop-counts/review-8-0.8.0-rebuilt-table-counts-more.md),
 [review-12](bugs/stop-counts/review-12-0.8.0-cursors-outlive-table.md),
 [sample-1](bugs/stop-counts/sample-1-backward-step-reorders-a-gap.md),
+[schedule-1](bugs/stop-counts/schedule-1-ramps-search-every-exclusion.md),
 [second-2](bugs/stop-counts/second-2-0.8.0-wait-counts-last-page.md),
 [second-3](bugs/stop-counts/second-3-0.8.0-wait-needs-every-page.md),
 [skew-1](bugs/stop-counts/skew-1-corrected-clock-ends-gaps.md),
@@ -951,7 +989,10 @@ A file describes the code of its time. The [manual](../README.md#documentation) 
 [stop-15](bugs/stop-counts/stop-15-one-device-completes-a-wait-after-a-rejoin.md),
 [stop-16](bugs/stop-counts/stop-16-revocation-after-a-restore.md),
 [stop-17](bugs/stop-counts/stop-17-wait-misses-devices-after-a-restore.md),
+[stop-18](bugs/stop-counts/stop-18-wait-omits-a-serving-replica.md),
+[stop-19](bugs/stop-counts/stop-19-unread-replica-is-lost.md),
 [t-table-1](bugs/stop-counts/t-table-1-0.8.0-replaced-disk-closes-a-gap.md),
 [t-table-2](bugs/stop-counts/t-table-2-shutdown-answers-from-a-partial-table.md),
 [table-1](bugs/stop-counts/table-1-0.8.0-waiting-page-postpones-reports.md),
-[tally-4](bugs/stop-counts/tally-4-clock-ahead-hides-devices.md)
+[tally-4](bugs/stop-counts/tally-4-clock-ahead-hides-devices.md),
+[wait-1](bugs/stop-counts/wait-1-departed-devices-delay-the-default.md)
